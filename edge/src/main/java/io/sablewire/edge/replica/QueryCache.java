@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.ImageKeys;
+import io.sablewire.core.keys.ImagePointer;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
@@ -18,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds in memory what the DNS queries to a zone have in common: its domain key, metadata, version,
- * apex and the wildcard below the apex. Other names are not cached, so their writes have nothing to
- * invalidate. A view returns exactly what its snapshot holds (journal/dns-query-cache.md).
+ * apex and the wildcard below the apex. Other names are cached only as whole {@link NameTables}. A
+ * view returns exactly what its snapshot holds (journal/dns-query-cache.md).
  */
-record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombstones) {
+record QueryCache(
+    ValueCache values, NameTables tables, DomainFilter domains, TombstoneRuns tombstones) {
   /**
    * Must precede the writes of {@code batches} and of {@code states}.
    *
@@ -35,6 +37,7 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
       Collection<DomainState> states) {
     long sequenceNumber = current.getSequenceNumber() + 1;
     tombstones.recordWrites(batches, sequenceNumber);
+    tables.recordWrites(batches, sequenceNumber);
     for (DomainState state : states) {
       values.invalidateKey(ReplicaKeys.getStateKey(state.domain()).array(), sequenceNumber);
       if (state.isOwnerUnknown()) {
@@ -113,11 +116,16 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
 
   /** Returns a view that takes over the caller's reference to {@code snapshot}. */
   DnsSnapshot createView(ReplicaSnapshot snapshot, boolean isBounded) {
-    return new View(values, domains, tombstones, snapshot, isBounded);
+    return new View(values, tables, domains, tombstones, snapshot, isBounded);
   }
+
+  /** {@code index} is that of the first name of {@code table} at or after {@code name}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  private record TableSeek(NameTable table, int index, byte[] name, @Nullable ImagePointer image) {}
 
   private record View(
       ValueCache values,
+      NameTables tables,
       DomainFilter domains,
       TombstoneRuns tombstones,
       ReplicaSnapshot snapshot,
@@ -130,20 +138,63 @@ record QueryCache(ValueCache values, DomainFilter domains, TombstoneRuns tombsto
       }
       return isCached(Bytes.wrap(key))
           ? values.getValue(key, snapshot.getSequenceNumber(), snapshot::getValue)
-          : snapshot.getValue(key);
+          : readValue(key);
+    }
+
+    private byte @Nullable [] readValue(byte[] key) {
+      TableSeek seek = trySeekTable(Bytes.wrap(key));
+      if (seek == null) {
+        return snapshot.getValue(key);
+      }
+      if (seek.table().hasName(seek.index(), seek.name())) {
+        return seek.table().copyValue(seek.index());
+      }
+      return seek.image() == null
+          ? null
+          : snapshot.images.directory.<byte @Nullable []>readImage(
+              seek.image(), reader -> reader.getValue(seek.name()));
+    }
+
+    private boolean searchPrefix(byte[] prefix) {
+      TableSeek seek = trySeekTable(Bytes.wrap(prefix));
+      if (seek != null && !seek.table().hasPrefix(seek.index(), seek.name())) {
+        return seek.image() != null
+            && snapshot.images.directory.readImage(
+                seek.image(), reader -> reader.containsPrefix(seek.name()));
+      }
+      // After a tombstone, the overlay has to be merged with the image.
+      return (seek != null && seek.table().copyValue(seek.index()) != null)
+          || containsKeyInRange(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)));
+    }
+
+    /** Returns null unless {@code key} is of a name below the apex of a zone that has a table. */
+    private @Nullable TableSeek trySeekTable(Bytes key) {
+      if (!EdgeKeys.isNameKey(key)) {
+        return null;
+      }
+      Bytes name = EdgeKeys.decodeName(key).bytes();
+      if (!ImageKeys.NAMES.contains(name)) {
+        return null;
+      }
+      long zoneId = EdgeKeys.decodeZoneId(key);
+      ImagePointer image = snapshot.images.findLiveImage(zoneId);
+      NameTable table = tables.findTable(snapshot, zoneId, image);
+      int index = table == null ? NameTable.DAMAGED : table.findCeilingIndex(name.array());
+      return table == null || index == NameTable.DAMAGED
+          ? null
+          : new TableSeek(table, index, name.array(), image);
     }
 
     @Override
     public boolean containsKeyWithPrefix(byte[] prefix) {
-      KeyRange range = ReplicaKeys.getPrefixRange(Bytes.wrap(prefix));
       if (!EdgeKeys.hasName(Bytes.wrap(prefix), NameKey.WILDCARD)) {
-        return containsKeyInRange(range);
+        return searchPrefix(prefix);
       }
       byte[] marker =
           values.getValue(
               getExistenceKey(Bytes.wrap(prefix)),
               snapshot.getSequenceNumber(),
-              _ -> containsKeyInRange(range) ? Bytes.EMPTY.array() : null);
+              _ -> searchPrefix(prefix) ? Bytes.EMPTY.array() : null);
       return marker != null;
     }
 

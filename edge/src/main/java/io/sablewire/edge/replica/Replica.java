@@ -298,10 +298,11 @@ public final class Replica implements AutoCloseable {
         cache == null
             ? new QueryCache(
                 new ValueCache(settings.queryCacheBytes),
+                new NameTables(settings.queryCacheBytes / 2),
                 replacement,
                 new TombstoneRuns(
                     ReplicaSnapshot.SHORT_SEEK_LIMIT, ReplicaSnapshot.LONG_SEEK_LIMIT))
-            : new QueryCache(cache.values(), replacement, cache.tombstones());
+            : new QueryCache(cache.values(), cache.tables(), replacement, cache.tombstones());
     ReplicaSnapshot snapshot = new ReplicaSnapshot(this, header, next, images);
     checkState(snapshot.tryRetain());
     replacement.startLoading(snapshot);

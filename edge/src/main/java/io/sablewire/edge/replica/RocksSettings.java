@@ -61,7 +61,7 @@ public final class RocksSettings {
 
   /**
    * Half of {@code memoryBytes} is block cache, and the rest bounds the write buffers. The query
-   * cache takes up to an eighth more, from the heap.
+   * cache takes up to three sixteenths more, from the heap.
    *
    * @param keepsBuildHistory whether to store build records, which clients read only from roots
    */

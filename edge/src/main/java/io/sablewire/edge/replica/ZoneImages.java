@@ -104,9 +104,13 @@ final class ZoneImages {
     return livePointerKeysByDomainKey.getOrDefault(domainKey, List.of());
   }
 
+  @Nullable ImagePointer findLiveImage(long zoneId) {
+    return livePointers.isEmpty() ? null : livePointers.get(zoneId);
+  }
+
   /** Returns the live pointer of a zone if the node lacks its file, and otherwise null. */
   @Nullable ImagePointer findMissingImage(long zoneId) {
-    ImagePointer pointer = livePointers.isEmpty() ? null : livePointers.get(zoneId);
+    ImagePointer pointer = findLiveImage(zoneId);
     return pointer == null || directory.hasFile(pointer.file()) ? null : pointer;
   }
 

@@ -1,6 +1,7 @@
 package io.sablewire.store.image;
 
 import io.sablewire.core.keys.ImageFile;
+import io.sablewire.core.model.Bytes;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -52,15 +53,26 @@ public final class ImageReader implements AutoCloseable {
 
   /** Returns the value of {@code nameKey}, or null if it is absent. */
   public byte @Nullable [] getValue(byte[] nameKey) {
+    BlockDecoder decoder = seekName(nameKey);
+    return decoder != null && decoder.hasKey(nameKey) ? decoder.copyValue() : null;
+  }
+
+  public boolean containsPrefix(byte[] prefix) {
+    BlockDecoder decoder = seekName(prefix);
+    return decoder != null && Bytes.wrap(decoder.copyKey()).startsWith(Bytes.wrap(prefix));
+  }
+
+  /** Returns this thread's decoder at the first name at or after {@code from}, if there is one. */
+  private @Nullable BlockDecoder seekName(byte[] from) {
     BlockDecoder decoder = DECODER.get();
     BlockAddress address = root;
     for (int depth = levelCount - 1; ; depth--) {
       decoder.loadBlock(mapping, address);
-      if (!decoder.seekEntry(nameKey)) {
+      if (!decoder.seekEntry(from)) {
         return null;
       }
       if (depth == 0) {
-        return decoder.hasKey(nameKey) ? decoder.copyValue() : null;
+        return decoder;
       }
       address = decoder.getChildAddress();
     }
