@@ -9,7 +9,7 @@
 - **Test.** `ForwardingTest.keepsALaterWriteIfTheOwnerHasNotReadTheDisconnectOfAWriteWithoutAKey`, which failed without the fix. The class's other writes now have keys. The original case undid none in 12 rounds.
 - **Cost.** Above 1,000 writes a second on a node, those without a key compete for row locks, as in the first row of [write-forwarding.md](write-forwarding.md). Not measured again.
   The client commands, the benchmarks and the checker send keys.
-- **What remains.** A client that sends a key, gives up without a retry and writes again can still be overtaken in this way. Its retry would have been answered once, before its next write. `ForwardingTest` has an expected failure for it.
+- **What remains.** A client that sends a key, gives up without a retry and writes again can still be overtaken in this way. Its retry would have been answered once, before its next write. [A later rule](overtaken-writes.md) closed this.
 
 ## A later attempt for writes with a key
 

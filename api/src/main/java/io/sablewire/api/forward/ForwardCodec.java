@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBuf;
 import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.write.RetryGuard;
+import io.sablewire.api.write.Watermark;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteRequest;
@@ -18,6 +19,7 @@ import io.sablewire.api.write.WriteRequest.UpdateZone;
 import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.core.dnssec.KeyCommand;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.Charge;
@@ -48,7 +50,7 @@ import java.util.function.Supplier;
  * enums that it holds, needs a new {@link #PATH}: nodes of different versions then do not connect.
  */
 final class ForwardCodec {
-  static final String PATH = "/v1/forwarded-writes/6";
+  static final String PATH = "/v1/forwarded-writes/7";
 
   private static final int MAX_PATCH_COUNT = 16;
   private static final int MAX_RDATA_BYTES = 4096;
@@ -58,16 +60,17 @@ final class ForwardCodec {
   private ForwardCodec() {}
 
   /**
-   * Returns whether {@code request} is small, of a frequent kind and has an idempotency key. Only
-   * its client's disconnect keeps a write without one from undoing later writes, and the owner
-   * would see that disconnect too late.
+   * Returns whether {@code request} is small, of a frequent kind, lists all that it writes, and has
+   * an idempotency key, with which the sender can repeat it.
    */
   static boolean isForwardable(WriteRequest request) {
     if (request.guard().requestId() == null) {
       return false;
     }
     if (!(request instanceof PatchRRsets edit)) {
-      return request instanceof UpdateZone update && update.status() == null;
+      return request instanceof UpdateZone update
+          && update.status() == null
+          && !update.settings().has(KeyCommand.PATCH_MEMBER);
     }
     int byteCount = 0;
     for (RRsetPatch patch : edit.patches()) {
@@ -88,14 +91,16 @@ final class ForwardCodec {
   }
 
   /** {@code request} must be forwardable. */
-  static void writeRequest(ByteBuf output, ZoneWrite request) {
+  static void writeRequest(ByteBuf output, ZoneWrite request, Watermark watermark) {
     ZoneTarget target = request.target();
     RequestId requestId = requireNonNull(target.guard().requestId());
     output
         .writeLong(requestId.id().getMostSignificantBits())
         .writeLong(requestId.id().getLeastSignificantBits())
         .writeInt(requestId.fingerprint())
-        .writeLong(target.guard().deadlineEpochMillis());
+        .writeLong(target.guard().deadlineEpochMillis())
+        .writeShort(watermark.shardIndex())
+        .writeLong(watermark.transactionId());
     writeBytes(
         output,
         Objects.requireNonNullElse(target.guard().credential().tokenHash(), Bytes.EMPTY).array());
@@ -119,11 +124,13 @@ final class ForwardCodec {
       ByteBuf input, BooleanSupplier isAbandoned, Function<Bytes, CredentialCheck> tokenChecks) {
     RequestId id = new RequestId(new UUID(input.readLong(), input.readLong()), input.readInt());
     long deadlineEpochMillis = input.readLong();
+    Watermark watermark = new Watermark(input.readUnsignedShort(), input.readLong());
     byte[] tokenHash = readBytes(input);
     CredentialCheck credential =
         tokenHash.length == 0 ? CredentialCheck.NONE : tokenChecks.apply(Bytes.wrap(tokenHash));
     Actor actor = HistoryCodec.decodeActor(ByteBuffer.wrap(readBytes(input)));
-    RetryGuard guard = new RetryGuard(id, deadlineEpochMillis, null, credential.withActor(actor));
+    RetryGuard guard =
+        new RetryGuard(id, deadlineEpochMillis, null, credential.withActor(actor), watermark);
     long zoneId = input.readLong();
     long version = input.readLong();
     String account = input.readBoolean() ? readText(input) : null;

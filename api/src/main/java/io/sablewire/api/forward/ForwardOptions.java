@@ -64,7 +64,8 @@ public final class ForwardOptions {
       GroupCommitWriter localWriter) {
     // After a pause, a write's cancellation may still be unread behind it.
     BooleanSupplier isReady = () -> node.isReady() && !ArrivalClock.getShared().isDraining();
-    new ForwardServer(localWriter, token, isReady, authenticator::createTokenCheck)
+    new ForwardServer(
+            localWriter, localWriter::getWatermark, token, isReady, authenticator::createTokenCheck)
         .registerRoute(node.getAdminRouter());
     if (addresses.size() < 2) {
       return localWriter;

@@ -1,9 +1,13 @@
 package io.sablewire.api.forward;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.sablewire.api.auth.CredentialCheck;
+import io.sablewire.api.write.Watermark;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteException.Reason;
+import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.Bytes;
@@ -16,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 record ForwardServer(
     ZoneWriter writer,
+    IntFunction<Watermark> watermarks,
     Supplier<Token> token,
     BooleanSupplier isNodeReady,
     Function<Bytes, CredentialCheck> tokenChecks) {
@@ -37,7 +43,7 @@ record ForwardServer(
   }
 
   private void serveSocket(ServerWebSocket socket) {
-    MessageBatcher replies = new MessageBatcher(socket, () -> {});
+    MessageBatcher replies = new MessageBatcher(socket);
     Set<Long> awaitedSequences = ConcurrentHashMap.newKeySet();
     AtomicBoolean isClosed = new AtomicBoolean();
     socket.closeHandler(_ -> isClosed.set(true));
@@ -60,14 +66,21 @@ record ForwardServer(
                 awaitedSequences.add(sequence);
                 BooleanSupplier isAbandoned =
                     () -> isClosed.get() || !awaitedSequences.contains(sequence);
+                ZoneWrite request = ForwardCodec.readRequest(input, isAbandoned, tokenChecks);
+                int shardIndex = requireNonNull(request.guard().watermark()).shardIndex();
                 var _ =
                     writer
-                        .submit(ForwardCodec.readRequest(input, isAbandoned, tokenChecks))
+                        .submit(request)
                         .whenComplete(
                             (result, error) -> {
                               awaitedSequences.remove(sequence);
+                              long watermarkId = watermarks.apply(shardIndex).transactionId();
                               replies.addEntry(
-                                  output -> writeReply(output.writeLong(sequence), result, error));
+                                  output ->
+                                      writeReply(
+                                          output.writeLong(sequence).writeLong(watermarkId),
+                                          result,
+                                          error));
                             });
               });
         });

@@ -124,7 +124,9 @@ final class ForwardingWriter implements ZoneWriter {
             original.guard().credential());
     ZoneWrite write = ForwardCodec.replaceGuard(original, guard);
     CompletableFuture<WriteResult> sent =
-        channels.computeIfAbsent(route, this::createChannel).trySend(write);
+        channels
+            .computeIfAbsent(route, this::createChannel)
+            .trySend(write, localWriter.getWatermark(route.shardIndex()));
     if (sent == null) {
       return null;
     }

@@ -23,13 +23,11 @@ final class MessageBatcher {
   private final WebSocketBase socket;
   private final Context context;
   private final RateMeter rate = new RateMeter(System.nanoTime());
-  private final Runnable beforeFlush;
   private final ByteBuf entries = Unpooled.buffer();
   private boolean isFlushScheduled;
 
-  /** Must be called on the event loop of {@code socket}. {@code beforeFlush} may add entries. */
-  MessageBatcher(WebSocketBase socket, Runnable beforeFlush) {
-    this.beforeFlush = beforeFlush;
+  /** Must be called on the event loop of {@code socket}. */
+  MessageBatcher(WebSocketBase socket) {
     this.socket = socket;
     context = Vertx.currentContext();
   }
@@ -57,7 +55,6 @@ final class MessageBatcher {
   }
 
   private void flushEntries() {
-    beforeFlush.run();
     Buffer message;
     synchronized (this) {
       isFlushScheduled = false;

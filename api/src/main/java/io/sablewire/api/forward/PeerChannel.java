@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.buffer.ByteBuf;
 import io.sablewire.api.write.RetryGuard;
+import io.sablewire.api.write.Watermark;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.api.write.WriteRequest.UpdateZone;
@@ -62,17 +63,24 @@ final class PeerChannel {
     this.connector = connector;
   }
 
-  /** Returns null, having sent nothing, if the channel is not ready or is full. */
-  synchronized @Nullable CompletableFuture<WriteResult> trySend(ZoneWrite request) {
+  /**
+   * Returns null, having sent nothing, if the channel is not ready or is full, or if the client has
+   * left. The write carries {@code localWatermark} or the owner's last one, whichever is later.
+   */
+  synchronized @Nullable CompletableFuture<WriteResult> trySend(
+      ZoneWrite request, Watermark localWatermark) {
     if (session != null) {
-      return session.isReady && session.pendingWrites.size() < MAX_PENDING_WRITES
-          ? session.sendWrite(request)
+      // The lock keeps the owner's watermark older than this check of the client.
+      return session.isReady
+              && session.pendingWrites.size() < MAX_PENDING_WRITES
+              && !request.hasClientLeft()
+          ? session.sendWrite(request, localWatermark)
           : null;
     }
     if (System.nanoTime() - nextConnectNanos >= 0) {
       Session opened = new Session();
       session = opened;
-      context.runOnContext(_ -> opened.connect(createProbe(request)));
+      context.runOnContext(_ -> opened.connect(createProbe(request), localWatermark));
     }
     return null;
   }
@@ -95,26 +103,27 @@ final class PeerChannel {
     private @Nullable WebSocket socket;
     private @Nullable MessageBatcher batcher;
     private long nextSequence;
+    private long ownerWatermarkId;
     private long progressNanos;
     private long timerId = -1;
 
-    void connect(ZoneWrite probe) {
+    void connect(ZoneWrite probe, Watermark localWatermark) {
       connector
           .get()
           .onFailure(error -> close(error.toString()))
-          .onSuccess(connected -> sendProbe(connected, probe));
+          .onSuccess(connected -> sendProbe(connected, probe, localWatermark));
     }
 
-    private void sendProbe(WebSocket connected, ZoneWrite probe) {
+    private void sendProbe(WebSocket connected, ZoneWrite probe, Watermark localWatermark) {
       connected.closeHandler(_ -> close("the connection closed"));
       connected.exceptionHandler(error -> close(error.toString()));
       connected.binaryMessageHandler(
           message -> MessageBatcher.readEntries(message, this::readReply));
       synchronized (PeerChannel.this) {
         socket = connected;
-        batcher = new MessageBatcher(connected, this::reportAbandonedWrites);
+        batcher = new MessageBatcher(connected);
         timerId = context.owner().setPeriodic(STALL_CHECK_MILLIS, _ -> checkProgress());
-        var _ = sendWrite(probe).whenComplete((_, error) -> finishProbe(error));
+        var _ = sendWrite(probe, localWatermark).whenComplete((_, error) -> finishProbe(error));
       }
     }
 
@@ -129,7 +138,7 @@ final class PeerChannel {
       }
     }
 
-    CompletableFuture<WriteResult> sendWrite(ZoneWrite request) {
+    CompletableFuture<WriteResult> sendWrite(ZoneWrite request, Watermark localWatermark) {
       if (pendingWrites.isEmpty()) {
         progressNanos = System.nanoTime();
       }
@@ -137,17 +146,24 @@ final class PeerChannel {
       CompletableFuture<WriteResult> reply = new CompletableFuture<>();
       pendingWrites.put(sequence, reply);
       awaitedRequests.put(sequence, request);
+      Watermark watermark =
+          new Watermark(
+              localWatermark.shardIndex(),
+              Math.max(localWatermark.transactionId(), ownerWatermarkId));
       requireNonNull(batcher)
-          .addEntry(output -> ForwardCodec.writeRequest(output.writeLong(sequence), request));
+          .addEntry(
+              output -> ForwardCodec.writeRequest(output.writeLong(sequence), request, watermark));
       return reply;
     }
 
     private void readReply(ByteBuf input) {
       long sequence = input.readLong();
+      long watermarkId = input.readLong();
       WriteResult result = input.readBoolean() ? ForwardCodec.readResult(input) : null;
       WriteException error = result == null ? ForwardCodec.readError(input) : null;
       CompletableFuture<WriteResult> reply;
       synchronized (PeerChannel.this) {
+        ownerWatermarkId = watermarkId;
         reply = pendingWrites.remove(sequence);
         awaitedRequests.remove(sequence);
         if (reply != null && result != null) {

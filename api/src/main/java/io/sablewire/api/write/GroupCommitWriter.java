@@ -71,6 +71,7 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
   private final OverloadPolicy overload;
   private final QuotaTracker quotas = new QuotaTracker();
   private final List<WriteQueue> queues = new CopyOnWriteArrayList<>();
+  private final List<OvertakeDetector> overtakeDetectors = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
 
   private volatile boolean isClosed;
@@ -96,11 +97,13 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
       return;
     }
     WriteQueue queue = new WriteQueue(limits.commitInterval());
+    OvertakeDetector overtakes = new OvertakeDetector(shard.getIndex());
+    overtakeDetectors.add(overtakes);
     queues.add(queue);
     quotas.addShard(shard);
     BatchCommitter committer =
         new BatchCommitter(
-            new TransactionRunner(database, shard, metrics, quotas, requestTimeout),
+            new TransactionRunner(database, shard, metrics, quotas, overtakes, requestTimeout),
             request -> queues.get(findShard(request).getIndex()),
             publisher);
     startThreads(queue, committer, Pool.SHARED, limits.threadCount());
@@ -176,6 +179,13 @@ public final class GroupCommitWriter implements ZoneWriter, AutoCloseable {
     var _ = request.guard().credential().getState();
     queues.get(shardIndex).addWrite(write);
     return reply;
+  }
+
+  /** Returns the last transaction of a shard that this node knows to be committed. */
+  public Watermark getWatermark(int shardIndex) {
+    return shardIndex < overtakeDetectors.size()
+        ? overtakeDetectors.get(shardIndex).getWatermark()
+        : new Watermark(shardIndex, 0);
   }
 
   /** Returns the time in which the request with {@code guard} must commit. */

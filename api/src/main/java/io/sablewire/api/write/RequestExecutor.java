@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class RequestExecutor {
   private final WorkingSet rows;
   private final QuotaCheck quotas;
+  private final OvertakeDetector.@Nullable Check overtakes;
 
   /** Creates an executor for requests of the operator, to which no quota applies. */
   RequestExecutor(WorkingSet rows) {
-    this(rows, new QuotaCheck(new QuotaTracker(), 0));
+    this(rows, new QuotaCheck(new QuotaTracker(), 0), null);
   }
 
-  RequestExecutor(WorkingSet rows, QuotaCheck quotas) {
+  RequestExecutor(WorkingSet rows, QuotaCheck quotas, OvertakeDetector.@Nullable Check overtakes) {
+    this.overtakes = overtakes;
     this.quotas = quotas;
     this.rows = rows;
   }
@@ -50,8 +52,15 @@ final class RequestExecutor {
     if (scope.limitsRRsets()) {
       operation.checkScope(scope);
     }
+    if (overtakes != null) {
+      overtakes.checkRequest(request, rows);
+    }
     try {
-      return operation.executeWrite(rows, quotas);
+      WriteResult result = operation.executeWrite(rows, quotas);
+      if (overtakes != null && !(request instanceof DryRun)) {
+        overtakes.recordResult(result);
+      }
+      return result;
     } catch (InvalidInputException e) {
       throw new WriteException(Reason.INVALID, String.valueOf(e.getMessage()), e);
     }

@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * @param deadlineEpochMillis the time on the database's clock after which the write cannot commit
  * @param arrivalNanos the start of the request's timeout, from {@link ArrivalClock}; null for the
  *     time of its submission
+ * @param watermark null unless another node has forwarded the write
  */
 public record RetryGuard(
     @Nullable RequestId requestId,
     long deadlineEpochMillis,
     @Nullable Long arrivalNanos,
-    CredentialCheck credential) {
+    CredentialCheck credential,
+    @Nullable Watermark watermark) {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
   public static final RetryGuard NONE = new RetryGuard(null, NO_DEADLINE);
 
@@ -35,6 +37,14 @@ public record RetryGuard(
 
   public RetryGuard(@Nullable RequestId requestId, long deadlineEpochMillis) {
     this(requestId, deadlineEpochMillis, null, CredentialCheck.NONE);
+  }
+
+  public RetryGuard(
+      @Nullable RequestId requestId,
+      long deadlineEpochMillis,
+      @Nullable Long arrivalNanos,
+      CredentialCheck credential) {
+    this(requestId, deadlineEpochMillis, arrivalNanos, credential, null);
   }
 
   public Actor actor() {

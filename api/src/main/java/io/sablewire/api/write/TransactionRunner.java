@@ -25,6 +25,7 @@ record TransactionRunner(
     Shard shard,
     WriteMetrics metrics,
     QuotaTracker quotaTracker,
+    OvertakeDetector overtakeDetector,
     Duration requestTimeout) {
   /** A write whose names hold more than this runs alone. */
   private static final long MAX_SHARED_STORED_BYTES = 1 << 20;
@@ -36,7 +37,11 @@ record TransactionRunner(
     long nanos;
     try (QuotaCheck quotas = new QuotaCheck(quotaTracker, shard.getIndex());
         WriteTransaction transaction = new WriteTransaction(shard)) {
-      WorkingSet rows = lockDomains(batch.listWrites(), transaction, quotas, lockTimeout);
+      List<PendingWrite> writes = batch.listWrites();
+      LockRequest locks = ReadSet.createLockRequest(writes);
+      OvertakeDetector.Check overtakes = overtakeDetector.startCheck(writes, locks);
+      WorkingSet rows = lockDomains(writes, locks, transaction, quotas, lockTimeout);
+      overtakes.finishRead(rows);
       nanos = metrics.lock.recordSince(startNanos);
       metrics.recordSkips(
           batch.releaseSlices(slice -> ReadSet.isSkipped(slice, rows), Release.SKIPPED));
@@ -54,7 +59,7 @@ record TransactionRunner(
       // Under the domain locks, so whatever a client sends after leaving follows the other writes.
       batch.dropAbandonedWrites();
       nanos = metrics.read.recordSince(nanos);
-      RequestExecutor executor = new RequestExecutor(rows, quotas);
+      RequestExecutor executor = new RequestExecutor(rows, quotas, overtakes);
       batch.executeWithinBudgets(write -> results.executeWrite(write, executor));
       if (System.nanoTime() - startNanos > PendingWrite.SLOW_WRITE_NANOS) {
         CommitConditions.recheckCredentials(unsavedWrites);
@@ -62,6 +67,7 @@ record TransactionRunner(
       results.markUncertain();
       nanos = metrics.validate.recordSince(nanos);
       transaction.commit(deadlineEpochMillis);
+      overtakes.recordCommit();
     }
     metrics.commit.recordSince(nanos);
     metrics.recordCommit(results.getSavedCount());
@@ -70,6 +76,7 @@ record TransactionRunner(
 
   private static WorkingSet lockDomains(
       List<PendingWrite> writes,
+      LockRequest locks,
       WriteTransaction transaction,
       QuotaCheck quotas,
       Duration lockTimeout)
@@ -77,7 +84,6 @@ record TransactionRunner(
     if (writes.getFirst().isSlow) {
       transaction.extendIdleTimeout();
     }
-    LockRequest locks = ReadSet.createLockRequest(writes);
     locks.accounts().addAll(quotas.startReads(Lists.transform(writes, write -> write.request)));
     WorkingSet rows = transaction.lockDomains(locks, lockTimeout);
     quotas.finishReads(rows);

@@ -21,7 +21,6 @@ import io.sablewire.api.write.WriteRequest.UpdateZone;
 import io.sablewire.api.write.WriteRequest.ZoneWrite;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
-import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Token;
 import io.sablewire.zonedb.TestPostgres;
@@ -68,6 +67,7 @@ class ForwardingTest {
     Router router = Router.router(vertx);
     new ForwardServer(
             this::submitToOwner,
+            owner.writer::getWatermark,
             () -> token,
             () -> isOwnerReady,
             hash -> new CredentialCheck(hash, () -> CredentialCheck.State.INVALID))
@@ -83,11 +83,11 @@ class ForwardingTest {
             0,
             () -> Instant.now().plus(clockOffset),
             new PrometheusRegistry());
+    zone = entry.createZone("forwarded.test");
     Zone probe = entry.createZone("probe.test");
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> execute(createEdit(probe, "www", 1)) != null && !owner.events.isEmpty());
-    zone = entry.createZone("forwarded.test");
     owner.events.clear();
   }
 
@@ -159,13 +159,11 @@ class ForwardingTest {
   }
 
   @Test
-  @KnownBug("K37")
   void keepsALaterWriteIfTheOwnerHasNotReadTheDisconnectOfAWriteWithAKey() throws Exception {
     assertLaterWriteIsKept(this::submitWithKey);
   }
 
   @Test
-  @KnownBug("K37")
   void keepsALaterWriteIfAnAbandonedWriteWithAKeyHasNotReachedItsDeadline() throws Exception {
     RetryGuard guard =
         new RetryGuard(RetryGuard.generateRequestId(), System.currentTimeMillis() + 600_000);
@@ -188,12 +186,26 @@ class ForwardingTest {
     entry.execute(createEdit(zone, "www", 2));
 
     if (heldRequests.poll() instanceof PatchRRsets late) {
-      owner.execute(
-          new PatchRRsets(new ZoneTarget(zone.id(), null).withGuard(late.guard()), late.patches()));
+      ZoneTarget unaware = new ZoneTarget(zone.id(), null).withGuard(late.guard());
+      assertThatThrownBy(() -> owner.execute(new PatchRRsets(unaware, late.patches())))
+          .hasMessageContaining("overtaken");
     }
 
     String findAddress = "SELECT right(rdata::text, 2) FROM rrsets WHERE generation = ?";
     assertThat(entry.queryTexts(zone, findAddress, zone.generation())).containsExactly("02");
+  }
+
+  @Test
+  void savesAnOvertakenWriteItselfIfItsClientStillWaits() throws Exception {
+    owner.execute(createEdit(zone, "www", 1));
+
+    WriteResult overtaken = execute(createEdit(zone, "www", 2));
+
+    assertThat(overtaken.getVersion()).isEqualTo(3);
+    assertThat(overtaken.change()).isIn(entry.events).isNotIn(owner.events);
+    // A client that waits for each reply does not overtake itself.
+    assertThat(execute(createEdit(zone, "www", 3)).change()).isIn(owner.events);
+    assertThat(execute(createEdit(zone, "www", 4)).change()).isIn(owner.events);
   }
 
   @Test
@@ -206,12 +218,14 @@ class ForwardingTest {
 
   @Test
   void tellsTheOwnerThatAClientHasLeft() {
-    ZoneTarget target = new ZoneTarget(zone.id(), null, null, () -> true);
+    AtomicBoolean hasLeft = new AtomicBoolean();
+    ZoneTarget target = new ZoneTarget(zone.id(), null, null, hasLeft::get);
     isOwnerStalled = true;
     CompletableFuture<WriteResult> reply =
         submitWithKey(new PatchRRsets(target, createEdit(zone, "www", 1).patches()));
     await().atMost(Duration.ofMinutes(1)).until(() -> !heldRequests.isEmpty());
     WriteRequest forwarded = heldRequests.remove();
+    hasLeft.set(true);
     isOwnerStalled = false;
 
     // Saved writes keep the channel open, whose closing would abandon all its writes.

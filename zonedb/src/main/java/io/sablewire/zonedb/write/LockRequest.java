@@ -24,6 +24,7 @@ import java.util.UUID;
  * @param requestIds ids to look for among the saved changes
  * @param recordIds ids whose rows of {@code record_ids} are read
  * @param accounts accounts whose usage on this shard is read
+ * @param transactionIds transactions whose changes are read into {@link RecentChanges}
  * @param uncertainChanges changes whose COMMIT got no reply
  */
 public record LockRequest(
@@ -39,6 +40,7 @@ public record LockRequest(
     Set<UUID> requestIds,
     Set<String> recordIds,
     Set<String> accounts,
+    List<RecentChanges.IdRange> transactionIds,
     List<Change> uncertainChanges) {
   /** An absolute name that a request to a zone reads. It may lie outside that zone. */
   public record ZoneName(long zoneId, DnsName name) {}
@@ -60,6 +62,7 @@ public record LockRequest(
         new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),
+        new ArrayList<>(),
         new ArrayList<>());
   }
 }

@@ -84,7 +84,9 @@ public final class WorkingSet {
   final Map<String, Usage> usageByAccount = new HashMap<>();
   final RecordCounts recordCounts = new RecordCounts();
   final VersionSkips versionSkips = new VersionSkips();
+  final RecentChanges recentChanges = new RecentChanges();
   long lockEpochMillis;
+  long transactionId;
 
   final List<Change> changes = new ArrayList<>();
   final Map<DomainVersion, RequestId> requestIdsByVersion = new HashMap<>();
@@ -389,6 +391,15 @@ public final class WorkingSet {
     versionSkips.recordChange(change);
     versions.put(change.domain(), change.version());
     changes.add(change);
+  }
+
+  /** Returns this transaction's id, or 0 if it has locked nothing. */
+  public long getTransactionId() {
+    return transactionId;
+  }
+
+  public RecentChanges getRecentChanges() {
+    return recentChanges;
   }
 
   /** Returns the database's time in the round trip that took the locks. */

@@ -100,12 +100,13 @@ public final class WriteTransaction implements AutoCloseable {
           WHERE domain = query.domain COLLATE "C" AND version = query.version OFFSET 0) AS found
       """;
 
-  /** Also reads the clock, and so returns at least one row. */
+  /** Also reads the clock and the transaction's id, and so returns at least one row. */
   private static final String FIND_REQUESTS =
       """
-      SELECT epoch_ms, request_id, request_fingerprint, domain, version, history_token,
+      SELECT epoch_ms, own_id, request_id, request_fingerprint, domain, version, history_token,
         previous_token, zone_id, kind, name_keys, types, setting_names, zone_status
-      FROM (SELECT (date_part('epoch', statement_timestamp()) * 1000)::bigint AS epoch_ms) AS clock
+      FROM (SELECT (date_part('epoch', statement_timestamp()) * 1000)::bigint AS epoch_ms,
+          pg_current_xact_id_if_assigned()::text::bigint AS own_id) AS clock
         LEFT JOIN changes ON request_id = ANY (?::text[]::uuid[])
       """;
 
@@ -206,6 +207,7 @@ public final class WriteTransaction implements AutoCloseable {
     if (!request.domains().isEmpty() && !request.requestIds().isEmpty()) {
       pipeline.addQuery(READ_CREATED_ZONES, rows::storeZone, requestIds);
     }
+    rows.recentChanges.addQuery(pipeline, request.transactionIds(), rows);
     if (!request.uncertainChanges().isEmpty()) {
       pipeline.addQuery(
           FIND_CHANGES,
@@ -245,6 +247,7 @@ public final class WriteTransaction implements AutoCloseable {
 
   private void storeRequest(ResultSet row) throws SQLException {
     rows.lockEpochMillis = row.getLong("epoch_ms");
+    rows.transactionId = row.getLong("own_id");
     UUID requestId = row.getObject("request_id", UUID.class);
     if (requestId != null) {
       Change change = Rows.readChange(row, rows.parseDomain(row.getString("domain")));
