@@ -25,12 +25,13 @@ import org.xbill.DNS.SimpleResolver;
 import org.xbill.DNS.Type;
 
 /**
- * Measures signed answers per CPU second of the whole process, on the first edge node and on Knot's
- * mod-onlinesign in turn. Both run on this machine and serve the same zone.
+ * Measures signed and unsigned answers per CPU second of the whole process, on the first edge node
+ * and on Knot's mod-onlinesign in turn. Both run on this machine and serve the same zones.
  */
 final class DnssecScenario {
   private static final int ROUND_COUNT = 3;
   private static final int HOT_NAME_COUNT = 10_000;
+  private static final int SMALL_ZONE_RECORD_COUNT = 1000;
 
   private record Server(String name, InetSocketAddress address, List<ProcessHandle> processes) {
     double getCpuSeconds() {
@@ -53,8 +54,19 @@ final class DnssecScenario {
   }
 
   static void runDnssec(BenchRun run) throws IOException, InterruptedException {
+    LargeZone large = LargeZone.load(run, LargeZone.defineGiant(run, "signed"));
+    LargeZone small =
+        LargeZone.load(run, run.dataset.defineZone("signed-small", SMALL_ZONE_RECORD_COUNT));
+    run.startMeasurement();
+    measureZone(run, large, "", true);
+    measureZone(run, small, "small_", false);
+    run.endMeasurement();
+  }
+
+  private static void measureZone(
+      BenchRun run, LargeZone loaded, String mixPrefix, boolean includesSignedMixes)
+      throws IOException, InterruptedException {
     SablewireTarget target = run.getSablewire();
-    LargeZone loaded = LargeZone.load(run, LargeZone.defineGiant(run, "signed"));
     SeededZone zone = loaded.zone();
     target.waitUntilInSync(
         zone,
@@ -65,21 +77,26 @@ final class DnssecScenario {
     try (Dnsperf dnsperf = new Dnsperf();
         OnlineSigningKnot peer = new OnlineSigningKnot(zone, loaded.revision())) {
       Server knot = new Server("knot", peer.getAddress(), List.of(peer.getProcess()));
-      new DnssecScenario(run, zone, dnsperf, edge, knot).measureMixes();
+      new DnssecScenario(run, zone, dnsperf, edge, knot)
+          .measureMixes(mixPrefix, includesSignedMixes);
     }
   }
 
-  private void measureMixes() throws IOException, InterruptedException {
+  private void measureMixes(String prefix, boolean includesSignedMixes)
+      throws IOException, InterruptedException {
     checkSignature(edge);
     checkSignature(knot);
     SplittableRandom random = new SplittableRandom(run.options.seed);
     long nameCount = zone.recordCount();
-    run.startMeasurement();
-    measureMix("hot", true, () -> random.nextLong(Math.min(HOT_NAME_COUNT, nameCount)));
-    measureMix("uniform", true, () -> random.nextLong(nameCount));
-    measureMix("absent", true, () -> nameCount + random.nextInt(1 << 30, Integer.MAX_VALUE));
-    measureMix("unsigned", false, () -> random.nextLong(nameCount));
-    run.endMeasurement();
+    LongSupplier absentIndexes = () -> nameCount + random.nextInt(1 << 30, Integer.MAX_VALUE);
+    if (includesSignedMixes) {
+      measureMix(
+          "hot", true, "NOERROR", () -> random.nextLong(Math.min(HOT_NAME_COUNT, nameCount)));
+      measureMix("uniform", true, "NOERROR", () -> random.nextLong(nameCount));
+      measureMix("absent", true, "NOERROR", absentIndexes);
+    }
+    measureMix(prefix + "unsigned", false, "NOERROR", () -> random.nextLong(nameCount));
+    measureMix(prefix + "unsigned_absent", false, "NXDOMAIN", absentIndexes);
   }
 
   private void checkSignature(Server server) throws IOException {
@@ -98,17 +115,18 @@ final class DnssecScenario {
   }
 
   /** Round 0 warms up. Each round has new queries, so that no cache has its absent names. */
-  private void measureMix(String mix, boolean isSigned, LongSupplier nameIndexes)
+  private void measureMix(
+      String mix, boolean isSigned, String expectedRcode, LongSupplier nameIndexes)
       throws IOException, InterruptedException {
     run.markEvent(mix);
     List<Long> edgeRates = new ArrayList<>();
     List<Long> knotRates = new ArrayList<>();
     for (int round = 0; round <= ROUND_COUNT; round++) {
       dnsperf.writeQueries(() -> zone.getOwnerName(nameIndexes.getAsLong()));
-      long edgeRate = measureRate(edge, isSigned);
+      long edgeRate = measureRate(edge, isSigned, expectedRcode);
       if (round > 0) {
         edgeRates.add(edgeRate);
-        knotRates.add(measureRate(knot, isSigned));
+        knotRates.add(measureRate(knot, isSigned, expectedRcode));
       }
     }
     run.logProgress("%s: edge=%s knot=%s answers per CPU second", mix, edgeRates, knotRates);
@@ -119,7 +137,7 @@ final class DnssecScenario {
     run.report.addMetric(mix + "_min_per_core", edgeRates.getFirst());
   }
 
-  private long measureRate(Server server, boolean isSigned)
+  private long measureRate(Server server, boolean isSigned, String expectedRcode)
       throws IOException, InterruptedException {
     Duration duration = run.options.getDuration(5);
     double startCpuSeconds = server.getCpuSeconds();
@@ -128,7 +146,7 @@ final class DnssecScenario {
             server.address(), duration, List.of(isSigned ? "-D" : "-e", "-c", "4", "-q", "128"));
     double cpuSeconds = server.getCpuSeconds() - startCpuSeconds;
     String responseCodes = Dnsperf.findValue(Dnsperf.RESPONSE_CODES, output);
-    if (!responseCodes.startsWith("NOERROR") || responseCodes.contains(",")) {
+    if (!responseCodes.startsWith(expectedRcode) || responseCodes.contains(",")) {
       run.findings.add(
           Kind.WRONG_ANSWER, "server=%s responseCodes=%s".formatted(server.name(), responseCodes));
     }

@@ -24,7 +24,10 @@ public interface DnsExchange {
     return 0;
   }
 
-  /** Returns whether hundreds of datagrams wait in the UDP socket's queue. False for TCP. */
+  /**
+   * Returns whether hundreds of datagrams have recently waited in the UDP socket's queue. False for
+   * TCP.
+   */
   default boolean isOverloaded() {
     return false;
   }

@@ -32,6 +32,9 @@ final class UdpServer implements AutoCloseable {
 
   private static final long OVERLOAD_CHECK_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** Without it the queue would stay at its limit, and the threads would never be idle. */
+  private static final long OVERLOAD_HOLD_NANOS = Duration.ofMillis(250).toNanos();
+
   private final NativeUdpSocket socket;
   private final DnsHandler handler;
   private final List<Thread> threads = new ArrayList<>();
@@ -40,7 +43,7 @@ final class UdpServer implements AutoCloseable {
   private volatile boolean isClosed;
   // When the first of the consecutive full reads ended.
   private volatile long lagStartNanos = NO_LAG;
-  private volatile boolean isOverloaded;
+  private volatile long overloadEndNanos = System.nanoTime();
 
   UdpServer(InetSocketAddress address, DnsServerLimits limits, DnsHandler handler)
       throws IOException {
@@ -72,9 +75,11 @@ final class UdpServer implements AutoCloseable {
         if (isFull == (lagStartNanos == NO_LAG)) {
           lagStartNanos = isFull ? readNanos : NO_LAG;
         }
-        if (readNanos - overloadCheckNanos >= OVERLOAD_CHECK_INTERVAL_NANOS) {
+        if (isFull && readNanos - overloadCheckNanos >= OVERLOAD_CHECK_INTERVAL_NANOS) {
           overloadCheckNanos = readNanos;
-          isOverloaded = isFull && socket.isQueueLongerThan(OVERLOAD_QUEUE_BYTES);
+          if (socket.isQueueLongerThan(OVERLOAD_QUEUE_BYTES)) {
+            overloadEndNanos = readNanos + OVERLOAD_HOLD_NANOS;
+          }
         }
         if (!scheduler.shouldDiscardRead(count, isFull ? getLagNanos(readNanos) : 0, readNanos)) {
           serveBatch(requests, count, replies);
@@ -164,7 +169,7 @@ final class UdpServer implements AutoCloseable {
 
     @Override
     public boolean isOverloaded() {
-      return isOverloaded;
+      return System.nanoTime() - overloadEndNanos < 0;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class DnsServerTest {
@@ -82,6 +85,48 @@ class DnsServerTest {
   private static void assertRoundTrip(Socket socket) throws IOException {
     writeRequests(socket, 1);
     assertThat(readReply(socket).array()).containsExactly(0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "2000, true"})
+  void reportsOverloadOnlyForALongQueue(int queuedCount, boolean expected) throws Exception {
+    CompletableFuture<Boolean> isQueueFilled = new CompletableFuture<>();
+    BlockingQueue<Boolean> reports = new LinkedBlockingQueue<>();
+    DnsHandler handler =
+        new DnsHandler() {
+          @Override
+          public void handleMessage(byte[] message, DnsExchange exchange) {
+            reports.add(exchange.isOverloaded());
+            exchange.complete();
+          }
+
+          @Override
+          public ReadScheduler initializeUdpThread(int threadIndex, int threadCount) {
+            isQueueFilled.join();
+            return (_, _) -> {
+              // The queue is measured at most every 2 ms.
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(3));
+              return Duration.ZERO;
+            };
+          }
+        };
+    server =
+        new DnsServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            new DnsServerLimits(1, 1, LONG_TIMEOUT, BUFFER_BYTES),
+            handler);
+    try (DatagramSocket socket = openUdpSocket()) {
+      for (int index = 0; index < queuedCount; index++) {
+        socket.send(new DatagramPacket(new byte[40], 40, server.getLocalAddress()));
+      }
+    } finally {
+      isQueueFilled.complete(true);
+    }
+    boolean isOverloaded = false;
+    for (int index = 0; index < 100; index++) {
+      isOverloaded |= reports.take();
+    }
+    assertThat(isOverloaded).isEqualTo(expected);
   }
 
   @Test
