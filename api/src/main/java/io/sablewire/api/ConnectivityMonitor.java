@@ -1,13 +1,13 @@
 package io.sablewire.api;
 
 import io.sablewire.api.http.ApiServer;
+import io.sablewire.runtime.BrokerLinkMonitor;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,14 +25,15 @@ final class ConnectivityMonitor {
   private static final Duration MAX_CONNECTED_SILENCE = Timeouts.scaleMillis(700);
 
   private static final Duration MIN_CUT_OFF_SILENCE = Timeouts.scaleMillis(1500);
+  private static final Duration MAX_SERVER_SILENCE = Timeouts.scaleMillis(1000);
 
   private final ZoneDatabase database;
-  private final BooleanSupplier isKafkaReachable;
+  private final BrokerLinkMonitor brokers;
   private final ApiServer server;
 
-  ConnectivityMonitor(ZoneDatabase database, BooleanSupplier isKafkaReachable, ApiServer server) {
+  ConnectivityMonitor(ZoneDatabase database, BrokerLinkMonitor brokers, ApiServer server) {
     this.database = database;
-    this.isKafkaReachable = isKafkaReachable;
+    this.brokers = brokers;
     this.server = server;
   }
 
@@ -55,8 +56,12 @@ final class ConnectivityMonitor {
     // Two checks in a row, because a peer may just be first to find a new primary.
     for (boolean wasCutOff = false; ; ) {
       Thread.sleep(CHECK_INTERVAL);
-      Optional<String> missing = findMissingDependency();
-      boolean isCutOff = missing.isPresent() && (isIsolated() || peers.isAnyOk(PATH));
+      boolean isIsolated = isIsolated();
+      Optional<String> missing =
+          isIsolated
+              ? Optional.of("a majority of the brokers and database nodes")
+              : findMissingDependency();
+      boolean isCutOff = missing.isPresent() && (isIsolated || peers.isAnyOk(PATH));
       if (isCutOff && wasCutOff && !server.isRefusing()) {
         String reason = "This API node cannot reach %s; use another one".formatted(missing.get());
         LOG.warn("Refusing clients: {}", reason);
@@ -70,7 +75,8 @@ final class ConnectivityMonitor {
   }
 
   private boolean isConnected() {
-    return isKafkaReachable.getAsBoolean()
+    return brokers.isAnyReachable()
+        && !isIsolated()
         && database.getShards().stream()
             .allMatch(
                 shard ->
@@ -78,10 +84,15 @@ final class ConnectivityMonitor {
                         && shard.getPrimarySilence().compareTo(MAX_CONNECTED_SILENCE) < 0);
   }
 
-  /** A node that reaches nothing cannot ask its peers either. */
+  /**
+   * A node in a site that is cut off still reaches the servers there, perhaps a former primary, but
+   * no peer that it could ask. Load cannot cause this, because a busy broker accepts connections.
+   */
   private boolean isIsolated() {
-    return !isKafkaReachable.getAsBoolean()
-        && database.getShards().stream().noneMatch(Shard::hasPrimary);
+    return !brokers.isMajorityReachable()
+        && database.getShards().stream()
+            .noneMatch(
+                shard -> shard.hasPrimary() && shard.isMajorityAnswering(MAX_SERVER_SILENCE));
   }
 
   /** A primary that is merely slow does not count, so that load turns no client away. */
@@ -91,6 +102,6 @@ final class ConnectivityMonitor {
         return Optional.of("the primary of shard=" + shard.getIndex());
       }
     }
-    return isKafkaReachable.getAsBoolean() ? Optional.empty() : Optional.of("Kafka");
+    return brokers.isAnyReachable() ? Optional.empty() : Optional.of("Kafka");
   }
 }

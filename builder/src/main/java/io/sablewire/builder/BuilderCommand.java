@@ -135,6 +135,7 @@ public final class BuilderCommand implements Callable<Integer> {
         auditOptions);
     node.startThread("open-work", new OpenWorkPoller(client, log, scheduler, staging, metrics));
     kafkaOptions.startLinkMonitor(node);
+    kafkaOptions.startLeaderPlacement(node, () -> database.getShards().getFirst().hasNearPrimary());
     WarmUp warmUp = new WarmUp(kafkaOptions, name, database, pools.getFirst(), log);
     warmUp.runRounds();
     node.startThread("warm-up", () -> warmUp.repeatWhileIdle(scheduler));

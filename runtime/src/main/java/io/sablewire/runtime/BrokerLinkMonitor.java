@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Moves leaderships away from a broker that this node cannot reach while it reaches others. Kafka
  * itself replaces only a leader that its controller cannot reach (journal/slow-brokers.md).
  */
-final class BrokerLinkMonitor {
+public final class BrokerLinkMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerLinkMonitor.class);
   private static final Duration PROBE_INTERVAL = Timeouts.scaleMillis(500);
   private static final Duration CONNECT_TIMEOUT = Timeouts.scaleMillis(400);
@@ -37,13 +37,20 @@ final class BrokerLinkMonitor {
 
   private final KafkaOptions kafka;
   private volatile boolean isAnyReachable = true;
+  private volatile boolean isMajorityReachable = true;
 
   BrokerLinkMonitor(KafkaOptions kafka) {
     this.kafka = kafka;
   }
 
-  boolean isAnyReachable() {
+  /** Returns false while this node is known to be cut off from all brokers. */
+  public boolean isAnyReachable() {
     return isAnyReachable;
+  }
+
+  /** Returns false while this node is known to be cut off from half of the brokers or more. */
+  public boolean isMajorityReachable() {
+    return isMajorityReachable;
   }
 
   /** Runs until the thread is interrupted. */
@@ -55,6 +62,7 @@ final class BrokerLinkMonitor {
       }
       List<Node> reachable = findReachable(brokers);
       isAnyReachable = brokers.isEmpty() || !reachable.isEmpty();
+      isMajorityReachable = brokers.isEmpty() || 2 * reachable.size() > brokers.size();
       // If nodes are cut off from different brokers, a fixed order could alternate between two.
       Collections.shuffle(reachable);
       for (Node broker : brokers) {
@@ -64,7 +72,7 @@ final class BrokerLinkMonitor {
                   broker.id(),
                   reachable.stream().map(Node::id).toList(),
                   "this node cannot reach it")
-              .moveLeaderships();
+              .moveLeaderships(() -> isCutOff(broker));
         }
       }
       Thread.sleep(PROBE_INTERVAL);

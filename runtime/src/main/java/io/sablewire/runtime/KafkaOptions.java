@@ -146,17 +146,23 @@ public final class KafkaOptions {
     return of(servers, configFile);
   }
 
-  /**
-   * Starts to watch the links to the brokers, if {@code --kafka-move-leaders} is set. The result is
-   * false while this node is known to be cut off from all of them.
-   */
-  public BooleanSupplier startLinkMonitor(Node node) {
+  /** Starts to watch the links to the brokers, if {@code --kafka-move-leaders} is set. */
+  public BrokerLinkMonitor startLinkMonitor(Node node) {
     BrokerLinkMonitor monitor = new BrokerLinkMonitor(this);
     if (movesLeaders) {
       node.startThread("broker-links", monitor::watchLinks);
     }
     node.watchBrokerCertificates(new BrokerCertificates(createAdminProperties("certificates")));
-    return monitor::isAnyReachable;
+    return monitor;
+  }
+
+  /** Does nothing without {@code --kafka-move-leaders} and a declared {@link LocalSite}. */
+  public void startLeaderPlacement(Node node, BooleanSupplier isWriterSite) {
+    if (movesLeaders && LocalSite.CURRENT.isDeclared()) {
+      node.startThread(
+          "leader-placement",
+          new LeaderPlacement(this, LocalSite.CURRENT, isWriterSite)::placeLeaders);
+    }
   }
 
   public Properties createAdminProperties(String clientId) {

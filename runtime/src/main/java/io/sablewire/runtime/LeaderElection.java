@@ -60,10 +60,15 @@ public final class LeaderElection {
   /** Kafka may refuse some candidates, which is no error. */
   public void electCandidates() throws ExecutionException, InterruptedException {
     try {
-      admin.alterPartitionReassignments(newOrders).all().get();
-      admin.electLeaders(ElectionType.PREFERRED, newOrders.keySet()).partitions().get();
+      preferCandidates();
     } finally {
       admin.alterPartitionReassignments(oldOrders).all().get();
     }
+  }
+
+  /** Like {@link #electCandidates}, but keeps the new order, so that Kafka returns to it. */
+  void preferCandidates() throws ExecutionException, InterruptedException {
+    admin.alterPartitionReassignments(newOrders).all().get();
+    admin.electLeaders(ElectionType.PREFERRED, newOrders.keySet()).partitions().get();
   }
 }

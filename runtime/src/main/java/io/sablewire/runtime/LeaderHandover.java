@@ -1,10 +1,12 @@
 package io.sablewire.runtime;
 
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
@@ -24,8 +26,16 @@ public record LeaderHandover(
     KafkaOptions peers, int brokerId, List<Integer> successorIds, String reason) {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderHandover.class);
 
+  /** After a longer wait for Kafka, the fault may be over. */
+  private static final Duration MAX_DESCRIBE_TIME = Timeouts.scaleMillis(2000);
+
   /** Returns whether any leadership has moved. */
   public boolean moveLeaderships() throws InterruptedException {
+    return moveLeaderships(() -> true);
+  }
+
+  /** Calls {@code isStillNeeded} only if Kafka has been slow to describe the partitions. */
+  boolean moveLeaderships(BooleanSupplier isStillNeeded) throws InterruptedException {
     try {
       Properties properties = peers.createAdminProperties("leader-handover");
       // Each call goes to a random broker, which may be this one. Kafka doubles this on a retry.
@@ -34,7 +44,7 @@ public record LeaderHandover(
           Timeouts.scaleMillis(300).toMillis());
       Admin admin = Admin.create(properties);
       try {
-        return moveLeaderships(admin);
+        return electSuccessors(admin, isStillNeeded);
       } finally {
         admin.close(Duration.ZERO);
       }
@@ -44,7 +54,9 @@ public record LeaderHandover(
     }
   }
 
-  private boolean moveLeaderships(Admin admin) throws ExecutionException, InterruptedException {
+  private boolean electSuccessors(Admin admin, BooleanSupplier isStillNeeded)
+      throws ExecutionException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
     var reassignments = admin.listPartitionReassignments().reassignments();
     LeaderElection election = new LeaderElection(admin);
     for (var entry : election.describePartitions().entrySet()) {
@@ -59,7 +71,9 @@ public record LeaderHandover(
         election.addCandidates(entry.getKey(), info, List.of(successor.get()));
       }
     }
-    if (election.getPartitionCount() == 0) {
+    if (election.getPartitionCount() == 0
+        || (stopwatch.elapsed().compareTo(MAX_DESCRIBE_TIME) > 0
+            && !isStillNeeded.getAsBoolean())) {
       return false;
     }
     LOG.warn(

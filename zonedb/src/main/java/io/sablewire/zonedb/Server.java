@@ -87,6 +87,7 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
   private volatile @Nullable Role role;
   private volatile @Nullable SQLException lastError;
   private volatile long lastPrimaryNanos = System.nanoTime();
+  private volatile long lastAnswerNanos = System.nanoTime();
   private volatile boolean requiresStandby = true;
   private volatile boolean expectsStandby;
   private volatile boolean hasAgent;
@@ -139,6 +140,11 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
     return current != null
         && current.isPrimary()
         && getPrimarySilence().compareTo(STABLE_PROBE_INTERVAL.plus(PROBE_INTERVAL)) < 0;
+  }
+
+  /** Returns the time since this server last answered a probe, or since its creation. */
+  Duration getSilence() {
+    return Duration.ofNanos(System.nanoTime() - lastAnswerNanos);
   }
 
   /** Returns the time since this server last answered as a primary, or since its creation. */
@@ -243,6 +249,7 @@ final class Server implements AutoCloseable, StandbyProbes.Target {
               distance.recordProbe(startNanos, System.nanoTime());
               row.next();
               hasAnswered = true;
+              lastAnswerNanos = System.nanoTime();
               DurabilityCheck.refuseSetting(row.getString(3));
               isAnswering = true;
               probe.complete(row.getLong(7));

@@ -84,6 +84,16 @@ public final class Shard implements AutoCloseable {
     return server != null && server.isDistant();
   }
 
+  public boolean hasNearPrimary() {
+    return hasPrimary() && !isPrimaryDistant();
+  }
+
+  /** Returns whether more than half of the servers have answered within {@code maxSilence}. */
+  public boolean isMajorityAnswering(Duration maxSilence) {
+    return 2 * servers.stream().filter(it -> it.getSilence().compareTo(maxSilence) < 0).count()
+        > servers.size();
+  }
+
   /** Returns whether a read of the next standby may take much longer than one of the primary. */
   public boolean hasFartherStandby() {
     return !isPrimaryDistant()
