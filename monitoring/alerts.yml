@@ -110,12 +110,21 @@ groups:
           summary: "Edge node {{ $labels.site }} serves data that is more than 10 s old"
       - alert: SablewireDnsFailures
         expr: >-
-          sum(rate(sablewire_dns_responses_total{rcode="SERVFAIL"}[5m]))
+          (sum(rate(sablewire_dns_responses_total{rcode="SERVFAIL"}[5m]))
+          - (sum(rate(sablewire_dns_alias_failures_total[5m])) or vector(0)))
           / sum(rate(sablewire_dns_responses_total[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of DNS responses are SERVFAIL"
+      - alert: SablewireAliasLookupsFailing
+        expr: >-
+          sum by (instance) (rate(sablewire_dns_alias_lookups_total{result=~"failed|rejected"}[5m]))
+          / sum by (instance) (rate(sablewire_dns_alias_lookups_total[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Most lookups of ALIAS targets fail on {{ $labels.instance }}"
       - alert: SablewireDnsLimited
         expr: >-
           rate(sablewire_dns_limited_responses_total[5m]) > 100

@@ -324,6 +324,33 @@ tests:
       - expr: count(ALERTS{alertname="SablewireDnsLimited", alertstate="firing"})
         eval_time: 25m
         exp_samples: []
+  - name: DnsFailures ignores the failures of ALIAS targets
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_dns_responses_total{rcode="SERVFAIL"}', values: 0+100x30}
+      - {series: 'sablewire_dns_alias_failures_total', values: 0+100x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireDnsFailures", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+  - name: AliasLookupsFailing fires
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_dns_alias_lookups_total{result="failed"}', values: 0+100x30}
+      - {series: 'sablewire_dns_alias_lookups_total{result="ok"}', values: 0+10x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireAliasLookupsFailing", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{value: 1}]
+  - name: AliasLookupsFailing is inactive
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_dns_alias_lookups_total{result="failed"}', values: 0+10x30}
+      - {series: 'sablewire_dns_alias_lookups_total{result="ok"}', values: 0+100x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireAliasLookupsFailing", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
   - name: CertificateExpiring fires
     interval: 1m
     input_series:

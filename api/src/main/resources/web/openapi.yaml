@@ -344,6 +344,39 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/ImportJob"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/aliases:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    get:
+      operationId: listAliases
+      summary: List up to 100 ALIAS records, with what the root edge nodes answer for them
+      parameters:
+        - {name: name, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [aliases, next_cursor]
+                properties:
+                  aliases:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, target, a, aaaa]
+                      properties:
+                        name: {type: string}
+                        target: {type: string}
+                        a: {$ref: "#/components/schemas/AliasAnswer"}
+                        aaaa: {$ref: "#/components/schemas/AliasAnswer"}
+                  next_cursor: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/zones/{id}/dnssec:
     parameters:
       - $ref: "#/components/parameters/Id"
@@ -979,6 +1012,15 @@ components:
             state: {$ref: "#/components/schemas/BuildState"}
             reason: {type: [string, "null"]}
             progress: {type: number, minimum: 0, maximum: 1}
+    AliasAnswer:
+      type: object
+      additionalProperties: false
+      required: [state, addresses, error, last_success_at]
+      properties:
+        state: {enum: [ok, stale, failed], description: "`stale` serves the last good answer, and `failed` SERVFAIL"}
+        addresses: {type: array, items: {type: string}}
+        error: {type: [string, "null"]}
+        last_success_at: {type: [string, "null"], format: date-time}
     RRset:
       type: object
       additionalProperties: false

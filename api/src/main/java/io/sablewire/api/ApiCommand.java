@@ -28,6 +28,7 @@ import io.sablewire.api.operations.PropagationSampler;
 import io.sablewire.api.overload.OverloadPolicy;
 import io.sablewire.api.routes.AccountLimitRoutes;
 import io.sablewire.api.routes.AccountRoutes;
+import io.sablewire.api.routes.AliasRoutes;
 import io.sablewire.api.routes.BuildRoutes;
 import io.sablewire.api.routes.DefaultSettings;
 import io.sablewire.api.routes.ExplainRoutes;
@@ -222,6 +223,7 @@ public final class ApiCommand implements Callable<Integer> {
                 writer, zoneFiles.getJobs(), database, importOptions.getRollbackRetention()),
             new HistoryRoutes(writer, database, zoneFiles.getJobs()),
             new DnssecRoutes(writer, zones, keyGenerator, dnssecOptions),
+            new AliasRoutes(zones, store.createAliasClient()),
             new ExplainRoutes(settingsWriter, zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new AccountLimitRoutes(accounts, authenticator, database),

@@ -3,6 +3,9 @@ package io.sablewire.edge;
 import com.google.common.base.Ticker;
 import io.grpc.BindableService;
 import io.grpc.Server;
+import io.sablewire.edge.alias.AliasOptions;
+import io.sablewire.edge.alias.TargetSource;
+import io.sablewire.edge.dns.AliasStatusService;
 import io.sablewire.edge.dns.DnsResponder;
 import io.sablewire.edge.replica.CachedFrameReplay;
 import io.sablewire.edge.replica.EdgeStore;
@@ -56,6 +59,7 @@ public final class EdgeCommand implements Callable<Integer> {
   @Mixin KafkaOptions kafka;
   @Mixin AppendOptions appendOptions;
   @Mixin EdgeOptions options;
+  @Mixin AliasOptions aliasOptions;
 
   private final TieBreaker tieBreaker = new TieBreaker();
 
@@ -86,9 +90,11 @@ public final class EdgeCommand implements Callable<Integer> {
             store.answersFromPreviousLog()
                 || !store.getImageStatus().incompleteDomains().containsValue(ImageStatus.NO_PIN));
     new DomainRoutes(store).registerRoutes(node);
+    TargetSource aliasTargets = aliasOptions.startTargetSource(node, directory);
     DnsResponder responder =
         new DnsResponder(
             store,
+            aliasTargets,
             nodeOptions.getName(),
             nodeOptions.readDnssecCipher(),
             options.createRateLimiter(),
@@ -131,6 +137,7 @@ public final class EdgeCommand implements Callable<Integer> {
                         services)
                     .connectToLog(kafka, replay)
                 : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
+    services.add(new AliasStatusService(store, aliasTargets));
     services.add(new StoreService(store, subtree, reportedHeads, tieBreaker));
     services.add(new ReplicationService(status, subtree, reportedHeads, frames, upstream));
     FileTransfers transfers =

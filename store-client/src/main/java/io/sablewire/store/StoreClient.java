@@ -93,6 +93,10 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return new ImageUploader(monitor, appendToken);
   }
 
+  public AliasClient createAliasClient() {
+    return new AliasClient(monitor);
+  }
+
   @Override
   public Result read(Query query) {
     return startRead(query).get();

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
 /** One record of an RRset, with its id and the attributes that only this API knows. */
 record DnsRecord(
@@ -82,6 +83,11 @@ record DnsRecord(
 
   RecordKey getKey() {
     return RecordKey.create(zone.id(), name, type, rdata);
+  }
+
+  /** Cloudflare's name for an ALIAS at the apex is CNAME. */
+  int getApiType() {
+    return type == RecordTypes.ALIAS && name.isApex() ? Type.CNAME : type;
   }
 
   DnsName getOwner() {
@@ -155,7 +161,7 @@ record DnsRecord(
             .put("zone_id", CloudflareZones.formatZoneId(zone.id()))
             .put("zone_name", formatName(zone.domain()))
             .put("name", formatName(getOwner()))
-            .put("type", RecordTypes.formatType(type));
+            .put("type", RecordTypes.formatType(getApiType()));
     RecordContent.format(type, rdata, attributes.hasBareText(), json);
     json.put("ttl", attributes.hasAutomaticTtl() && ttl == DEFAULT_TTL ? AUTOMATIC_TTL : ttl)
         .put("proxiable", false)

@@ -89,7 +89,14 @@ final class RRsetDraft {
           throw createConflict(Envelope.CNAME_BESIDE_RECORD, owner, otherType);
         }
       }
-    } else if (NameRecords.conflictsWithCname(type) && rrsetsByType.containsKey(Type.CNAME)) {
+    } else if (type == RecordTypes.ALIAS && !rrsetsByType.containsKey(Type.CNAME)) {
+      for (int otherType : rrsetsByType.keySet()) {
+        if (otherType == type ? records.size() > 1 : NameRecords.isAddressType(otherType)) {
+          throw createConflict(Envelope.CNAME_BESIDE_RECORD, owner, otherType);
+        }
+      }
+    } else if ((NameRecords.conflictsWithCname(type) && rrsetsByType.containsKey(Type.CNAME))
+        || (NameRecords.isAddressType(type) && rrsetsByType.containsKey(RecordTypes.ALIAS))) {
       throw createConflict(Envelope.RECORD_BESIDE_CNAME, owner, type);
     }
   }

@@ -76,7 +76,8 @@ final class RecordContent {
 
   /** Types whose {@code content} ends with a name, which has no final dot. */
   private static final ImmutableSet<Integer> TARGET_TYPES =
-      ImmutableSet.of(Type.CNAME, Type.NS, Type.PTR, Type.MX, Type.SRV, Type.DNAME);
+      ImmutableSet.of(
+          Type.CNAME, Type.NS, Type.PTR, Type.MX, Type.SRV, Type.DNAME, RecordTypes.ALIAS);
 
   private RecordContent() {}
 

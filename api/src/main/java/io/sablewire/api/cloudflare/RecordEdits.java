@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.xbill.DNS.Type;
 
 /**
  * Operations on single records, as one write that also moves their ids. A read before the write
@@ -151,8 +150,7 @@ final class RecordEdits implements RecordIdEditor {
     // The later of two conflicting operations determines the error code.
     for (Step step : steps.reversed()) {
       KeyedRecord result = step.result();
-      boolean isApexCname = result.key().name().isApex() && result.key().type() == Type.CNAME;
-      if (step.operation().action() != RecordOperation.Action.DELETES && !isApexCname) {
+      if (step.operation().action() != RecordOperation.Action.DELETES) {
         drafts.getDraft(result.key()).checkCnameConflict(result.record().getOwner());
       }
     }

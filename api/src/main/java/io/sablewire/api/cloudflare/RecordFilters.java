@@ -26,7 +26,7 @@ final class RecordFilters {
 
   static final ImmutableMap<String, Function<DnsRecord, String>> SORT_KEYS =
       ImmutableMap.of(
-          "type", record -> RecordTypes.formatType(record.type()),
+          "type", record -> RecordTypes.formatType(record.getApiType()),
           "name", record -> DnsRecord.formatName(record.getOwner()),
           "content", record -> Ascii.truncate(record.getContent(), MAX_SORT_KEY_LENGTH, ""),
           "ttl", record -> formatSortable(record.ttl()),
@@ -97,7 +97,7 @@ final class RecordFilters {
     Predicate<DnsRecord> hasNoComment =
         record -> Strings.isNullOrEmpty(record.attributes().comment());
     return parsers
-        .put("type", text -> matchValue(DnsRecord::type, RecordTypes.parseType(text)))
+        .put("type", text -> matchValue(DnsRecord::getApiType, RecordTypes.parseType(text)))
         .put("proxied", RecordFilters::matchProxied)
         .put("comment.present", _ -> hasNoComment.negate())
         .put("comment.absent", _ -> hasNoComment)

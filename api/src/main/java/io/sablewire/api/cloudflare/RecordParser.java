@@ -7,6 +7,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.Zone;
+import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.core.rdata.RecordTypes;
 import java.util.List;
 import java.util.Map;
@@ -111,9 +112,14 @@ final class RecordParser {
     int ttl = ttlInput == null ? DnsRecord.AUTOMATIC_TTL : ttlInput.getNonNegativeInteger();
     JsonInput comment = input.findMember("comment");
     String now = DnsRecord.formatCurrentTime();
+    NameKey owner = parseOwner(zone.domain(), type, input);
+    if (type == Type.CNAME && owner.isApex()) {
+      type = RecordTypes.ALIAS;
+      RdataCodec.parse(type, RdataCodec.format(Type.CNAME, rdata));
+    }
     return new DnsRecord(
         zone,
-        parseOwner(zone.domain(), type, input),
+        owner,
         type,
         ttl == DnsRecord.AUTOMATIC_TTL ? DnsRecord.DEFAULT_TTL : ttl,
         rdata,

@@ -5,6 +5,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
+import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.zonedb.ConnectionShares;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneView;
@@ -98,6 +99,9 @@ final class QueryResponder {
     // A type that may coexist with a CNAME, such as KEY, is answered without it.
     boolean hasType = rrsets.stream().anyMatch(rrset -> rrset.type() == type);
     for (RRset rrset : rrsets) {
+      if (rrset.type() == RecordTypes.ALIAS) {
+        continue;
+      }
       if (type == Type.NS && rrset.type() == Type.NS && !name.isApex()) {
         // Clients read a delegation from a referral, as any authoritative server returns it.
         response.getHeader().unsetFlag(Flags.AA);

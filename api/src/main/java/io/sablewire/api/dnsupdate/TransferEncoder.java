@@ -1,7 +1,9 @@
 package io.sablewire.api.dnsupdate;
 
+import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.rdata.RecordTypes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -54,6 +56,13 @@ final class TransferEncoder {
 
   /** Adds the records of {@code rrset} at {@code owner}, with {@code ttl}. */
   void addRRset(NameKey owner, RRset rrset, int ttl) {
+    if (rrset.type() == RecordTypes.ALIAS) {
+      // Its addresses change without a new serial. The client discards the earlier messages.
+      throw new RcodeException(
+          Rcode.REFUSED,
+          "A zone with an ALIAS cannot be transferred: "
+              + DnsName.fromName(response.getQuestion().getName()).resolve(owner));
+    }
     rrset.visitRecords(
         (rdata, start, end) -> {
           int maxBytes = owner.bytes().length() + RECORD_HEADER_BYTES + end - start;

@@ -31,6 +31,13 @@ public final class RRsetRoutes implements RouteGroup {
 
   private record PageBody(List<RRsetBody> rrsets, long version, @Nullable String nextCursor) {}
 
+  record VersionedPage(DnsName domain, long version, ZoneView.Page page) {
+    @Nullable String formatNextCursor() {
+      ZoneView.Cursor next = page.next();
+      return next == null ? null : next.type() + "-" + next.nameKey().toHex();
+    }
+  }
+
   private final ZoneWriter writer;
   private final ZoneQueries zones;
 
@@ -52,10 +59,24 @@ public final class RRsetRoutes implements RouteGroup {
   }
 
   private ApiResponse listRRsets(ApiRequest request) throws SQLException {
+    Integer type = request.getQueryParameter("type", RecordTypes::parseType);
+    VersionedPage listed = readPage(zones, request, type, request.getLimit());
+    return ApiResponse.ok(
+        new PageBody(
+            listed.page().rrsets().stream()
+                .map(found -> formatRRset(listed.domain().resolve(found.name()), found.rrset()))
+                .toList(),
+            listed.version(),
+            listed.formatNextCursor()));
+  }
+
+  /** Reads the page that the parameters {@code name} and {@code cursor} select. */
+  static VersionedPage readPage(
+      ZoneQueries zones, ApiRequest request, @Nullable Integer type, int limit)
+      throws SQLException {
     DnsName domain = ZoneAccess.readZone(zones, request).zone().domain();
     NameKey name =
         request.getQueryParameter("name", text -> domain.relativize(DnsName.parse(text)));
-    Integer type = request.getQueryParameter("type", RecordTypes::parseType);
     ZoneView.Cursor cursor =
         Objects.requireNonNullElse(
             request.getQueryOption("cursor", RRsetRoutes::parseCursor), ZoneView.Cursor.START);
@@ -63,15 +84,7 @@ public final class RRsetRoutes implements RouteGroup {
       ZoneView view =
           ZoneView.findZone(snapshot, domain, request.getZoneId())
               .orElseThrow(() -> ZoneAccess.createNotFoundError(request));
-      ZoneView.Page page = view.readPage(name, type, cursor, request.getLimit());
-      ZoneView.Cursor next = page.next();
-      return ApiResponse.ok(
-          new PageBody(
-              page.rrsets().stream()
-                  .map(found -> formatRRset(domain.resolve(found.name()), found.rrset()))
-                  .toList(),
-              view.version(),
-              next == null ? null : next.type() + "-" + next.nameKey().toHex()));
+      return new VersionedPage(domain, view.version(), view.readPage(name, type, cursor, limit));
     }
   }
 

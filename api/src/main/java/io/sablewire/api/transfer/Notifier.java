@@ -12,6 +12,7 @@ import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.Labels;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.Zone;
+import io.sablewire.runtime.dns.AddressPolicy;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.transfer.NotificationQueue;
 import io.sablewire.zonedb.transfer.NotificationQueue.Notification;

@@ -5,6 +5,7 @@ import com.google.common.net.InetAddresses;
 import io.sablewire.core.compile.ApexSettings;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
+import io.sablewire.runtime.dns.AddressPolicy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;

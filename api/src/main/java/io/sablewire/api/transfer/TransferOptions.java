@@ -8,6 +8,7 @@ import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.Setting;
 import io.sablewire.runtime.UsageException;
+import io.sablewire.runtime.dns.AddressPolicy;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

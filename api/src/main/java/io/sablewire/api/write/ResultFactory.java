@@ -19,6 +19,7 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.zonedb.write.NameAddress;
 import io.sablewire.zonedb.write.WorkingSet;
 import io.sablewire.zonedb.write.ZoneRow;
@@ -89,7 +90,7 @@ record ResultFactory(WorkingSet rows) {
       if (!patchedRRsets.add(Map.entry(patch.name(), patch.type()))) {
         throw new InvalidInputException(
             "The %s RRset at %s appears more than once"
-                .formatted(Type.string(patch.type()), patch.name()));
+                .formatted(RecordTypes.formatType(patch.type()), patch.name()));
       }
       SortedMap<Integer, RRset> rrsets =
           edited.computeIfAbsent(patch.name(), name -> copyRRsets(row.zone(), name));
@@ -99,7 +100,7 @@ record ResultFactory(WorkingSet rows) {
           && (patch.type() == Type.SOA || patch.type() == Type.NS)) {
         throw new InvalidInputException(
             "The apex %s RRset of %s cannot be deleted: it comes from the zone's settings"
-                .formatted(Type.string(patch.type()), patch.name()));
+                .formatted(RecordTypes.formatType(patch.type()), patch.name()));
       } else {
         rrsets.remove(patch.type());
       }
@@ -127,6 +128,13 @@ record ResultFactory(WorkingSet rows) {
                   () -> new NameRecords(key, List.copyOf(copyRRsets(row.zone(), name).values())));
           ForeignKeys.checkEdit(
               row.zone(), names.getLast(), () -> copyRRsets(row.zone(), name).get(Type.DNSKEY));
+          if (types.contains(RecordTypes.ALIAS)
+              && rrsets.containsKey(RecordTypes.ALIAS)
+              && hasNotifyTargets(row.zone())) {
+            throw new InvalidInputException(
+                "Invalid ALIAS RRset at %s: the zone has notify_targets, and a zone with an ALIAS cannot be transferred"
+                    .formatted(name));
+          }
         });
     return createResult(row, Kind.EDIT_RECORDS, names, types, List.of());
   }
@@ -162,11 +170,15 @@ record ResultFactory(WorkingSet rows) {
     if ((change.kind() == Kind.CREATE_ZONE
             || change.settingNames().contains(Setting.FLATTEN_CNAMES.toString())
             || change.settingNames().contains(Setting.NOTIFY_TARGETS.toString()))
-        && !zone.settings().getValue(Setting.NOTIFY_TARGETS, Setting.Input.NONE).isEmpty()
+        && hasNotifyTargets(zone)
         && zone.settings().getValue(Setting.FLATTEN_CNAMES, Setting.Input.QUERY).booleanValue()) {
       throw new InvalidInputException(
           "A zone with flatten_cnames cannot be transferred, so it cannot have notify_targets");
     }
+  }
+
+  private static boolean hasNotifyTargets(Zone zone) {
+    return !zone.settings().getValue(Setting.NOTIFY_TARGETS, Setting.Input.NONE).isEmpty();
   }
 
   /** Token 0 is reserved for version 0. */

@@ -6,6 +6,7 @@ import io.sablewire.api.zonefile.ChunkReader.Chunk;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.rdata.CharacterStrings;
 import io.sablewire.core.rdata.EntryTokenizer;
 import io.sablewire.core.rdata.RdataCodec;
@@ -43,6 +44,7 @@ final class ChunkParser {
   private static final String OCTAL_WILDCARD = "\\052";
 
   private static final int SOA_FIELD_COUNT = 7;
+  private static final int ROUTE53_ALIAS_FIELD_COUNT = 5;
   static final int AUTOMATIC_TTL = 1;
   private static final int RESOLVED_AUTOMATIC_TTL = 300;
 
@@ -211,8 +213,12 @@ final class ChunkParser {
     if (index == tokens.size()) {
       throw new InvalidInputException("The record has no type");
     }
-    int type = parseType(tokens.get(index), index == 0);
     List<String> data = tokens.subList(index + 1, tokens.size());
+    boolean isRoute53Alias = Ascii.equalsIgnoreCase(tokens.get(index), "AWS");
+    int type = isRoute53Alias ? RecordTypes.ALIAS : parseType(tokens.get(index), index == 0);
+    if (isRoute53Alias) {
+      data = List.of(parseRoute53Target(data, line));
+    }
 
     if (isGenerated && data.size() == 1 && QUOTED_STRING.matcher(data.getFirst()).matches()) {
       data = unquoteData(data.getFirst()).readEntry();
@@ -241,6 +247,25 @@ final class ChunkParser {
       int finalTtl = ttl;
       deferredRecords.add(() -> addRecord(inheritOwner(line), finalTtl, entry));
     }
+  }
+
+  /** Parses what follows the class AWS in cli53's exports, and returns the target. */
+  private String parseRoute53Target(List<String> fields, long line) {
+    if (fields.size() != ROUTE53_ALIAS_FIELD_COUNT
+        || !RecordTypes.isAliasMnemonic(fields.getFirst())) {
+      throw new InvalidInputException("Expected AWS ALIAS TYPE TARGET ZONE_ID EVALUATE_HEALTH");
+    }
+    if (!NameRecords.isAddressType(RecordTypes.findType(fields.get(1)))) {
+      throw new InvalidInputException(
+          "A Route 53 alias of type %s is not supported: an ALIAS supplies only A and AAAA records"
+              .formatted(Directives.quoteToken(fields.get(1))));
+    }
+    report.addWarning(
+        WarningCause.PROVIDER_ALIAS,
+        line,
+        () ->
+            "the Route 53 alias was read as an ALIAS, which answers both A and AAAA queries and evaluates no health check");
+    return fields.get(2);
   }
 
   /** As BIND does in {@code $GENERATE}, removes the outer quotes and unescapes the inner ones. */
@@ -275,6 +300,9 @@ final class ChunkParser {
   }
 
   private static int parseType(String token, boolean isFirstToken) {
+    if (RecordTypes.isAliasMnemonic(token)) {
+      return RecordTypes.ALIAS;
+    }
     int type = RecordTypes.findType(token);
     if (type < 0) {
       throw new InvalidInputException(
@@ -285,6 +313,7 @@ final class ChunkParser {
                       ? "; an owner name or a directive must not be indented"
                       : "; write other types as TYPEnnn \\# LENGTH HEX"));
     }
+    RecordTypes.checkDataType(type);
     return type;
   }
 

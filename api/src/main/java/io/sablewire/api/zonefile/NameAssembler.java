@@ -14,6 +14,8 @@ import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.rdata.RdataCodec;
+import io.sablewire.core.rdata.RecordTypes;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -112,6 +114,9 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
       }
     }
     removeSignerOutput(name, rrsets);
+    if (name.isApex() && report.isCloudflareFile()) {
+      convertApexCname(rrsets);
+    }
     NameRecords result = new NameRecords(name, rrsets);
     DnssecRules.Violation violation = DnssecRules.findCdsViolation(result);
     if (violation != null) {
@@ -122,6 +127,26 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
       reportUnpublishedKeys(result.listRdata(Type.DNSKEY));
     }
     return result;
+  }
+
+  /** Cloudflare flattens a CNAME at the apex, which is what an ALIAS does. */
+  private void convertApexCname(List<RRset> rrsets) {
+    if (rrsets.stream().anyMatch(rrset -> rrset.type() == RecordTypes.ALIAS)) {
+      return;
+    }
+    rrsets.replaceAll(
+        rrset -> {
+          if (rrset.type() != Type.CNAME) {
+            return rrset;
+          }
+          Bytes target = rrset.rdata().getFirst();
+          RdataCodec.parse(RecordTypes.ALIAS, RdataCodec.format(Type.CNAME, target));
+          report.addWarning(
+              WarningCause.PROVIDER_ALIAS,
+              requireNonNull(apexLinesByTypeAndRdata.get(Type.CNAME, target)),
+              () -> "the CNAME at the apex was read as an ALIAS");
+          return new RRset(RecordTypes.ALIAS, rrset.ttl(), rrset.encodedRdata());
+        });
   }
 
   private void reportUnpublishedKeys(List<Bytes> dnskeys) {

@@ -11,6 +11,7 @@ import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.model.Zone;
+import io.sablewire.runtime.dns.AddressPolicy;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.transfer.NotificationQueue;
 import java.io.IOException;

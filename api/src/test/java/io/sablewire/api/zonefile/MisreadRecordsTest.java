@@ -38,6 +38,8 @@ class MisreadRecordsTest {
           \\052.a 60 A 192.0.2.1               | *.a 60 A 192.0.2.1                          | was read as *.a.example.com.
           a 60 TXT "x\\073y"                   | a 60 TXT "xIy"                              | Route 53 writes ';'
           a 60 NAPTR 1 1 x s y .               | a 60 NAPTR \\# 11 0001000101780173017900       | BIND refuses
+          a 60 AWS ALIAS AAAA b.test. Z1 true  | a 60 ALIAS b.test.                          | Route 53 alias
+          ;; Domain: example.com.~;; Exported: 2020~@ 1 CNAME b.test. | @ 300 ALIAS b.test.  | read as an ALIAS
           a 1 A 192.0.2.1                      | a 1 A 192.0.2.1                             | automatic TTL
           a 60 CNAME b ; cf_tags=x,cf-proxied:true | a 60 CNAME b.example.com.               | proxied
           a 60 A 192.0.2.1 ; cf_tags=cf-proxied:false,team:dns | a 60 A 192.0.2.1            | tags

@@ -28,8 +28,10 @@ class PublicZoneFilesTest {
           dnscontrol/example.org.zone.zone,           example.org, 349
           dnscontrol/simple.com.zone,                 simple.com,  19
           dnspython/example,                          example,     167
+          cli53/alias.txt,                            example.com, 2
           cli53/basic.txt,                            example.com, 17
           cli53/big.txt,                              example.com, 109
+          cli53/replace1.txt,                         example.com, 14
           cli53/uppercase.txt,                        example.com, 10
           cli53/wildcard.txt,                         example.com, 1
           cpanel/example.db,                          example.com, 16
@@ -66,10 +68,7 @@ class PublicZoneFilesTest {
   @CsvSource(
       textBlock =
           """
-          cli53/alias.txt,                            2,  Unknown record type or class 'AWS'
           cli53/weighted.txt,                         1,  routing policy
-          cli53/replace1.txt,                         14, Unknown record type or class 'AWS'
-          cli53/replace2.txt,                         14, Unknown record type or class 'AWS'
           cloudflare-templates/clickfunnels.txt,      12, a CNAME cannot coexist
           cloudflare-templates/google-app-engine.txt, 11, a CNAME cannot coexist
           cloudflare-templates/wordpress.txt,         9, a CNAME cannot coexist

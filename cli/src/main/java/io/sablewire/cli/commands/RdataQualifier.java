@@ -43,6 +43,7 @@ final class RdataQualifier {
           Type.NSAP_PTR,
           Type.NXT,
           Type.DNAME,
+          RecordTypes.ALIAS,
           Type.NSEC ->
           index == 0;
       case Type.MINFO, Type.RP, Type.TALINK -> index <= 1;

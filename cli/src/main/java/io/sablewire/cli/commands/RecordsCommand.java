@@ -3,6 +3,7 @@ package io.sablewire.cli.commands;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.RRsetEdit;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,6 +39,28 @@ public final class RecordsCommand {
                   "ttl",
                   "type",
                   "records");
+        });
+  }
+
+  @Command(name = "aliases", description = "Shows what each ALIAS answers, and why a target fails.")
+  int listAliases(
+      @Mixin SessionOptions options,
+      @Parameters(paramLabel = "ZONE", description = Session.ZONE_DESCRIPTION) String reference) {
+    return options.runSession(
+        session -> {
+          String path = session.findZone(reference).getPath() + "/aliases";
+          session
+              .printer()
+              .printRows(
+                  session.client().streamPages(path, Map.of(), "aliases"),
+                  "name",
+                  "target",
+                  "a/state",
+                  "a/addresses",
+                  "aaaa/state",
+                  "aaaa/addresses",
+                  "a/error",
+                  "aaaa/error");
         });
   }
 

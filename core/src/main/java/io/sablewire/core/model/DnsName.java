@@ -48,6 +48,11 @@ public record DnsName(NameKey key) implements Comparable<DnsName> {
     return new DnsName(NameKey.fromWire(name.toWireCanonical(), 0));
   }
 
+  /** Decodes stored RDATA that is one name. */
+  public static DnsName fromRdata(Bytes rdata) {
+    return new DnsName(NameKey.fromWire(rdata.array(), 0));
+  }
+
   public Name toName() {
     try {
       return new Name(key.toWire());

@@ -2,6 +2,7 @@ package io.sablewire.core.model;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
+import io.sablewire.core.rdata.RecordTypes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +49,14 @@ public record NameRecords(NameKey name, List<RRset> rrsets) {
     };
   }
 
+  public static boolean isAddressType(int type) {
+    return type == Type.A || type == Type.AAAA;
+  }
+
+  private static boolean isSingleton(int type) {
+    return type == Type.CNAME || type == Type.DNAME || type == RecordTypes.ALIAS;
+  }
+
   /** Checks the rules for a name of the zone {@code domain} that is written as a whole. */
   public void validate(DnsName domain) {
     validateStructure(domain);
@@ -86,12 +95,13 @@ public record NameRecords(NameKey name, List<RRset> rrsets) {
 
   private InvalidInputException createError(DnsName domain, int type, String reason) {
     return new InvalidInputException(
-        "Invalid %s RRset at %s: %s".formatted(Type.string(type), domain.resolve(name), reason));
+        "Invalid %s RRset at %s: %s"
+            .formatted(RecordTypes.formatType(type), domain.resolve(name), reason));
   }
 
   private void validateStructure(DnsName domain) {
     for (RRset rrset : rrsets) {
-      String violation = findViolation(rrset);
+      String violation = findViolation(domain, rrset);
       if (violation != null) {
         throw createError(domain, rrset.type(), violation);
       }
@@ -103,7 +113,7 @@ public record NameRecords(NameKey name, List<RRset> rrsets) {
     }
   }
 
-  private @Nullable String findViolation(RRset rrset) {
+  private @Nullable String findViolation(DnsName domain, RRset rrset) {
     int type = rrset.type();
     if (type == Type.SOA) {
       return "the only SOA record is at the apex and is set through the soa_* settings";
@@ -114,16 +124,25 @@ public record NameRecords(NameKey name, List<RRset> rrsets) {
     if (type == Type.DS && name.isApex()) {
       return "DS records of the apex belong in the parent zone";
     }
-    if ((type == Type.CNAME || type == Type.DNAME) && rrset.rdata().size() > 1) {
+    if (isSingleton(type) && rrset.rdata().size() > 1) {
       return "only one record of this type is allowed at a name";
+    }
+    if (type == RecordTypes.ALIAS) {
+      if (rrsets.stream().anyMatch(other -> isAddressType(other.type()))) {
+        return "an ALIAS cannot coexist with A or AAAA records, because it supplies both";
+      }
+      if (domain.resolve(name).equals(DnsName.fromRdata(rrset.rdata().getFirst()))) {
+        return "the target is the owner itself";
+      }
     }
     if (type == Type.CNAME) {
       if (name.isApex()) {
-        return "a CNAME cannot coexist with other data (the apex SOA and NS); use A and AAAA records";
+        return "a CNAME cannot coexist with other data (the apex SOA and NS); use A and AAAA records, or an ALIAS";
       }
       for (RRset other : rrsets) {
         if (conflictsWithCname(other.type())) {
-          return "a CNAME cannot coexist with other data (%s)".formatted(Type.string(other.type()));
+          return "a CNAME cannot coexist with other data (%s)"
+              .formatted(RecordTypes.formatType(other.type()));
         }
       }
     }

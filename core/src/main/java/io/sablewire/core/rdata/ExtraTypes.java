@@ -12,7 +12,15 @@ import org.xbill.DNS.Type;
 final class ExtraTypes {
   /** Types with the same fields as another type. */
   private static final ImmutableMap<Integer, Integer> LAYOUT_TYPES =
-      ImmutableMap.of(Type.LP, Type.KX, Type.AVC, Type.TXT, Type.NINFO, Type.TXT);
+      ImmutableMap.of(
+          Type.LP,
+          Type.KX,
+          Type.AVC,
+          Type.TXT,
+          Type.NINFO,
+          Type.TXT,
+          RecordTypes.ALIAS,
+          Type.CNAME);
 
   /** RFC 6742, RFC 7043, RFC 7477 and RFC 8777. */
   private static final ImmutableSet<Integer> COMPOSED_TYPES =

@@ -91,7 +91,9 @@ public final class RdataCodec {
    * portability error}, which the zone files of other servers can hold.
    */
   public static Bytes parseImported(int type, List<String> tokens, Name origin) {
-    RecordTypes.checkDataType(type);
+    if (type != RecordTypes.ALIAS) {
+      RecordTypes.checkDataType(type);
+    }
     try {
       if (tokens.isEmpty() && type != Type.APL) {
         throw new IOException("the record has no data");

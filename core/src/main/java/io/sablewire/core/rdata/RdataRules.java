@@ -7,6 +7,7 @@ import io.sablewire.core.model.InvalidInputException;
 import java.util.Map;
 import org.xbill.DNS.DNSInput;
 import org.xbill.DNS.DNSSEC;
+import org.xbill.DNS.Name;
 import org.xbill.DNS.Type;
 import org.xbill.DNS.WireParseException;
 
@@ -77,9 +78,20 @@ final class RdataRules {
               readString(input).matches("[0-9]{4,}"),
               "the address must consist of at least 4 digits");
       case Type.NAPTR -> checkNaptr(input, /* allowsNewFlag= */ true);
+      case RecordTypes.ALIAS -> checkAliasTarget(new Name(input));
       case Type.MD, Type.MF -> throw new InvalidInputException("the type is obsolete; use MX");
       default -> {}
     }
+  }
+
+  private static void checkAliasTarget(Name target) {
+    String text = target.toString();
+    checkInput(
+        text.matches("(?i)(\\*\\.)?([a-z0-9_-]+\\.)+"),
+        "the target must be a host name of letters, digits, hyphens and underscores");
+    checkInput(
+        !text.matches("(.*\\.)?[0-9]+\\."),
+        "the target must be a host name; use an A record for an address");
   }
 
   private static String readString(DNSInput input) throws WireParseException {

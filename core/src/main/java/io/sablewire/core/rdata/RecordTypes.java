@@ -8,6 +8,14 @@ import org.xbill.DNS.Type;
 /** Record type mnemonics, including the {@code TYPEnnn} form of RFC 3597. */
 public final class RecordTypes {
   /**
+   * One target name, whose addresses answer A and AAAA queries. It has no wire form. Its number is
+   * of a meta type, which no release has stored and which {@link #checkDataType} refuses.
+   */
+  public static final int ALIAS = 248;
+
+  private static final String ALIAS_MNEMONIC = "ALIAS";
+
+  /**
    * Registered types that are newer than dnsjava's table. The data of each is a list of strings.
    */
   private static final ImmutableBiMap<String, Integer> RECENT_TYPES =
@@ -30,8 +38,15 @@ public final class RecordTypes {
     return type > Type.AMTRELAY && RECENT_TYPES.containsValue(type);
   }
 
-  /** Parses the mnemonic of a data type, in any letter case. */
+  public static boolean isAliasMnemonic(String mnemonic) {
+    return Ascii.equalsIgnoreCase(mnemonic, ALIAS_MNEMONIC);
+  }
+
+  /** Parses the mnemonic of a data type or ALIAS, in any letter case. */
   public static int parseType(String mnemonic) {
+    if (isAliasMnemonic(mnemonic)) {
+      return ALIAS;
+    }
     int type = findType(mnemonic);
     if (type < 0) {
       throw new InvalidInputException("Unknown record type '%s'".formatted(mnemonic));
@@ -41,7 +56,9 @@ public final class RecordTypes {
   }
 
   public static String formatType(int type) {
-    return RECENT_TYPES.inverse().getOrDefault(type, Type.string(type));
+    return type == ALIAS
+        ? ALIAS_MNEMONIC
+        : RECENT_TYPES.inverse().getOrDefault(type, Type.string(type));
   }
 
   /** Refuses the reserved, query and meta types of RFC 6895 section 3.1. */
@@ -49,7 +66,7 @@ public final class RecordTypes {
     if (type == 0 || type == Type.OPT || (type >= 128 && type <= 255)) {
       throw new InvalidInputException(
           "Type %s is a reserved, query or meta type and cannot be stored in a zone"
-              .formatted(formatType(type)));
+              .formatted(Type.string(type)));
     }
   }
 }

@@ -85,7 +85,8 @@ class RdataCodecTest {
           TYPE999 | abc                   | unknown RR encoding
           AXFR    | \\# 0                 | meta type
           OPT     | \\# 0                 | meta type
-          ALIAS   | a.example.            | Unknown record type
+          ANAME   | a.example.            | Unknown record type
+          ALIAS   | \\# 1 00               | host name
           """)
   void namesTheCauseOfAnError(String mnemonic, String input, String expected) {
     assertThatThrownBy(() -> RdataCodec.parse(RecordTypes.parseType(mnemonic), input))

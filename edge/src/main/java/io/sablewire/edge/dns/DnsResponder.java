@@ -6,6 +6,8 @@ import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.edge.alias.PendingLookupException;
+import io.sablewire.edge.alias.TargetSource;
 import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
@@ -30,7 +32,18 @@ public final class DnsResponder implements DnsHandler {
   private static final int SLOW_QUERY_THREAD_COUNT = 2;
   private static final int MAX_SLOW_QUERY_COUNT = 16_384;
 
+  /** What a query may wait for. */
+  private enum Stage {
+    /** Only the lookup of an ALIAS target, for which it leaves the thread. */
+    QUERY_THREAD,
+    /** Also slow reads. */
+    DEFERRED,
+    /** Slow reads, but no second lookup. */
+    AFTER_LOOKUP
+  }
+
   private final DnsStore store;
+  private final TargetSource aliasTargets;
   private final ResponseSigner signer;
   private final ThreadPoolExecutor slowQueries =
       new ThreadPoolExecutor(
@@ -42,6 +55,7 @@ public final class DnsResponder implements DnsHandler {
           Thread.ofPlatform().name("dns-slow-", 1).daemon().factory());
   private final ResponseSender sender;
   private final Counter discardedQueries;
+  private final Counter aliasFailures;
   private final AtomicLong udpCpuNanos = new AtomicLong();
   private final RateLimiter logLimiter = RateLimiter.create(1);
   private volatile boolean isPriorityAllowed = true;
@@ -49,6 +63,7 @@ public final class DnsResponder implements DnsHandler {
   /** {@code cipher} decrypts the keys of signed zones, and yields the secrets of DNS cookies. */
   public DnsResponder(
       DnsStore store,
+      TargetSource aliasTargets,
       String nodeName,
       SecretCipher cipher,
       ResponseRateLimiter rateLimiter,
@@ -56,6 +71,7 @@ public final class DnsResponder implements DnsHandler {
       Ticker ticker,
       PrometheusRegistry metrics) {
     this.store = store;
+    this.aliasTargets = aliasTargets;
     sender =
         new ResponseSender(
             nodeName,
@@ -68,6 +84,11 @@ public final class DnsResponder implements DnsHandler {
     discardedQueries =
         registerCounter(
             metrics, "sablewire_dns_discarded_queries_total", "UDP queries dropped under overload");
+    aliasFailures =
+        registerCounter(
+            metrics,
+            "sablewire_dns_alias_failures_total",
+            "Queries that got SERVFAIL because of an ALIAS target");
   }
 
   @Override
@@ -94,15 +115,15 @@ public final class DnsResponder implements DnsHandler {
       return;
     }
     try {
-      sendAnswer(query, exchange, /* mayBlock= */ false);
+      sendAnswer(query, exchange, Stage.QUERY_THREAD);
     } catch (SlowReadException e) {
-      deferQuery(query, exchange);
+      deferQuery(query, exchange, Stage.DEFERRED);
     }
   }
 
-  private void deferQuery(Query query, DnsExchange exchange) {
+  private void deferQuery(Query query, DnsExchange exchange, Stage stage) {
     try {
-      slowQueries.execute(() -> sendDeferredAnswer(query, exchange));
+      slowQueries.execute(() -> sendDeferredAnswer(query, exchange, stage));
     } catch (RejectedExecutionException e) {
       // A resolver repeats a lost datagram, but may cache SERVFAIL.
       if (exchange.isTcp()) {
@@ -112,17 +133,24 @@ public final class DnsResponder implements DnsHandler {
     }
   }
 
-  private void sendDeferredAnswer(Query query, DnsExchange exchange) {
+  private void sendDeferredAnswer(Query query, DnsExchange exchange, Stage stage) {
     try {
-      sendAnswer(query, exchange, /* mayBlock= */ true);
+      sendAnswer(query, exchange, stage);
     } catch (RuntimeException e) {
       logFailure("Cannot send a deferred DNS response", e);
     }
   }
 
-  private void sendAnswer(Query query, DnsExchange exchange, boolean mayBlock) {
+  private void sendAnswer(Query query, DnsExchange exchange, Stage stage) {
     try {
-      sender.sendResponse(query, answerQuery(query, exchange, mayBlock), exchange);
+      Response response = answerQuery(query, exchange, stage);
+      if (response.hasFailedAlias) {
+        aliasFailures.inc();
+      }
+      sender.sendResponse(query, response, exchange);
+    } catch (PendingLookupException e) {
+      e.runAfterWait(() -> deferQuery(query, exchange, Stage.AFTER_LOOKUP));
+      return;
     } catch (SigningLimitException e) {
       sender.sendSigningLimited(query, exchange);
     } catch (SlowReadException e) {
@@ -140,7 +168,7 @@ public final class DnsResponder implements DnsHandler {
     }
   }
 
-  private Response answerQuery(Query query, DnsExchange exchange, boolean mayBlock) {
+  private Response answerQuery(Query query, DnsExchange exchange, Stage stage) {
     if (!store.canAnswer()) {
       return Response.createError(Rcode.SERVFAIL);
     }
@@ -175,6 +203,7 @@ public final class DnsResponder implements DnsHandler {
     if (rcode != Rcode.NOERROR) {
       return Response.createError(rcode);
     }
+    boolean mayBlock = stage != Stage.QUERY_THREAD;
     try (DnsSnapshot snapshot =
         mayBlock ? store.openQuerySnapshot() : store.openBoundedSnapshot()) {
       return QueryResolver.resolveQuestion(
@@ -183,7 +212,8 @@ public final class DnsResponder implements DnsHandler {
           query.requestsDnssec()
               ? (response, zone) ->
                   signer.signResponse(query, response, zone, mayBlock, exchange.isOverloaded())
-              : null);
+              : null,
+          new AliasResolver(aliasTargets, stage != Stage.AFTER_LOOKUP));
     }
   }
 }

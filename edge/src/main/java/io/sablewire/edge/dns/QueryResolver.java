@@ -9,13 +9,17 @@ import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.edge.alias.TargetAnswer;
 import io.sablewire.edge.dns.Response.Entry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.DClass;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
@@ -35,13 +39,22 @@ final class QueryResolver {
   /** Whether the response will be signed, so needs DS records and a {@link Response.Denial}. */
   private final boolean isSigned;
 
+  /** Null for a step of an ALIAS target, which ends at the next ALIAS record. */
+  private final @Nullable AliasResolver aliasResolver;
+
   private final Response response = new Response();
 
   /** {@code value} is null if the store lacks the domain's build. */
   private record Owner(DnsName domain, @Nullable DomainValue value) {}
 
   private QueryResolver(
-      DnsSnapshot snapshot, ZoneReader zone, WireName queryName, int queryType, boolean isSigned) {
+      DnsSnapshot snapshot,
+      ZoneReader zone,
+      WireName queryName,
+      int queryType,
+      boolean isSigned,
+      @Nullable AliasResolver aliasResolver) {
+    this.aliasResolver = aliasResolver;
     this.snapshot = snapshot;
     this.zone = zone;
     this.queryName = queryName;
@@ -50,14 +63,20 @@ final class QueryResolver {
   }
 
   static Response resolveQuestion(DnsSnapshot snapshot, Query.Question question) {
-    return resolveQuestion(snapshot, question, null);
+    return resolveQuestion(snapshot, question, null, null);
+  }
+
+  /** Like a query without the DO bit, but the answer section may end with an ALIAS record. */
+  static Response resolveTargetStep(DnsSnapshot snapshot, DnsName name, int type) {
+    return resolveQuestion(snapshot, new Query.Question(name.key().toWire(), type, DClass.IN));
   }
 
   /** {@code signer} gets the response if its zone is signed. It is null without the DO bit. */
   static Response resolveQuestion(
       DnsSnapshot snapshot,
       Query.Question question,
-      @Nullable BiConsumer<Response, ZoneReader> signer) {
+      @Nullable BiConsumer<Response, ZoneReader> signer,
+      @Nullable AliasResolver aliasResolver) {
     WireName name = WireName.fromWire(question.name());
     Owner owner = selectOwner(snapshot, name.name(), question.type());
     if (owner == null || (owner.value() != null && owner.value().isSuspended())) {
@@ -69,17 +88,19 @@ final class QueryResolver {
     long zoneId = owner.value().zoneId();
     try (DnsSnapshot pinned = snapshot.openPinnedView(zoneId)) {
       ZoneReader zone = new ZoneReader(pinned == null ? snapshot : pinned, owner.domain(), zoneId);
-      if (zone.isIncomplete()) {
+      if (zone.isIncomplete() || zone.getMetadata().isExpired()) {
         return Response.createError(Rcode.SERVFAIL);
       }
       if (signer == null || !zone.getMetadata().isSigned()) {
-        return new QueryResolver(snapshot, zone, name, question.type(), false).followAliases();
+        return new QueryResolver(snapshot, zone, name, question.type(), false, aliasResolver)
+            .followAliases();
       }
       if (question.type() == CompactDenial.NXNAME) {
         return Response.createError(Rcode.FORMERR);
       }
       Response response =
-          new QueryResolver(snapshot, zone, name, question.type(), true).followAliases();
+          new QueryResolver(snapshot, zone, name, question.type(), true, aliasResolver)
+              .followAliases();
       signer.accept(response, zone);
       return response;
     }
@@ -142,16 +163,17 @@ final class QueryResolver {
     }
     switch (match) {
       case ZoneReader.Records records -> {
+        RRset alias = findRRset(records.rrsets(), RecordTypes.ALIAS);
         List<RRset> rrsets =
-            isSigned
-                ? records.rrsets().stream()
-                    .filter(rrset -> !isReplacedBySigner(rrset.type()))
-                    .toList()
+            isSigned || alias != null
+                ? records.rrsets().stream().filter(rrset -> !isHidden(rrset.type())).toList()
                 : records.rrsets();
         RRset requested = selectRRset(rrsets);
         RRset cname = findRRset(rrsets, Type.CNAME);
         if (requested != null) {
           addAnswer(name, requested);
+        } else if (alias != null) {
+          addAliasAnswer(name, alias, rrsets);
         } else if (cname != null && !(isSigned && isReplacedBySigner(queryType))) {
           addRRset(Section.ANSWER, name.wire(), cname, true);
           return cname.rdata().getFirst().array();
@@ -182,6 +204,42 @@ final class QueryResolver {
     return lacksDs
         && !name.equals(zone.getDomain())
         && snapshot.getValue(EdgeKeys.getDomainKey(name).array()) != null;
+  }
+
+  private boolean isHidden(int type) {
+    return type == RecordTypes.ALIAS || (isSigned && isReplacedBySigner(type));
+  }
+
+  /** Answers a query for which a name with {@code alias} has none of its {@code otherRRsets}. */
+  private void addAliasAnswer(WireName name, RRset alias, List<RRset> otherRRsets) {
+    int type = queryType == Type.ANY ? Type.A : queryType;
+    if (NameRecords.isAddressType(type)) {
+      if (aliasResolver == null) {
+        addRRset(Section.ANSWER, name.wire(), alias, true);
+        return;
+      }
+      DnsName target = DnsName.fromRdata(alias.rdata().getFirst());
+      TargetAnswer answer =
+          aliasResolver
+              .resolveTarget(snapshot, zone.getZoneId(), target, type)
+              .limitTtl(alias.ttl());
+      if (answer.state() == TargetAnswer.State.FAILED) {
+        response.entries.clear();
+        response.isAuthoritative = false;
+        response.rcode = Rcode.SERVFAIL;
+        response.hasFailedAlias = true;
+        return;
+      }
+      if (answer.addresses() != null) {
+        addAnswer(name, answer.addresses());
+        return;
+      }
+    }
+    // A resolver would use a bitmap without an address type to deny it (RFC 8198).
+    List<Integer> types = listTypes(otherRRsets);
+    types.addAll(List.of(Type.A, Type.AAAA));
+    types.remove(Integer.valueOf(type));
+    addNegativeAnswer(name, Rcode.NOERROR, types);
   }
 
   private static boolean isReplacedBySigner(int type) {
@@ -217,17 +275,24 @@ final class QueryResolver {
         && name.name().equals(zone.getDomain())) {
       // The waits of a rollover depend on this TTL, so min_ttl does not apply to it.
       entries.add(new Entry(Section.ANSWER, name.wire(), rrset, rrset.ttl(), true));
-    } else if (zone.getMetadata().flattenCnames()
-        && (queryType == Type.A || queryType == Type.AAAA)) {
-      int lowestTtl = getServedTtl(rrset);
-      for (Entry alias : entries) {
-        lowestTtl = Math.min(lowestTtl, alias.ttl());
-      }
+    } else if (zone.getMetadata().flattenCnames() && NameRecords.isAddressType(queryType)) {
+      int lowestTtl = Math.min(getServedTtl(rrset), computeFlattenedTtl(entries));
       entries.clear();
       entries.add(new Entry(Section.ANSWER, queryName.wire(), rrset, lowestTtl, true));
     } else {
       addRRset(Section.ANSWER, name.wire(), rrset, true);
     }
+  }
+
+  /** Returns the lowest TTL of the chain in the answer section. */
+  static int computeFlattenedTtl(List<Entry> entries) {
+    int lowestTtl = Integer.MAX_VALUE;
+    for (Entry entry : entries) {
+      if (entry.section() == Section.ANSWER) {
+        lowestTtl = Math.min(lowestTtl, entry.ttl());
+      }
+    }
+    return lowestTtl;
   }
 
   /** After an alias, {@code rcode} describes the last name of the chain (RFC 6604). */

@@ -49,6 +49,7 @@ final class Response {
   boolean isAuthoritative;
   boolean isSigned;
   boolean isTruncated;
+  boolean hasFailedAlias;
   @Nullable Denial denial;
 
   /** Returns an empty response that makes the client repeat its query over TCP. */

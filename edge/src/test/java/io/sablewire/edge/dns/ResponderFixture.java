@@ -6,6 +6,7 @@ import com.google.common.base.Ticker;
 import com.google.common.net.InetAddresses;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.core.model.ZoneStatus;
+import io.sablewire.edge.alias.TargetAnswer;
 import io.sablewire.runtime.IpNetwork;
 import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.dns.DnsExchange;
@@ -41,6 +42,7 @@ final class ResponderFixture {
   private final DnsResponder responder =
       new DnsResponder(
           store,
+          (_, _) -> TargetAnswer.createFailure("The fixture has no resolver"),
           NODE_NAME,
           cipher,
           new ResponseRateLimiter(

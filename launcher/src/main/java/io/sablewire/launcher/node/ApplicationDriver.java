@@ -98,12 +98,15 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
         flags.put("allow-example-nameservers", true);
       }
       flags.put("dns-update-listen", node.formatAddress("dns-update"));
-      if (layout.nodes().stream()
-          .map(NodeSpec::host)
-          .allMatch(ClusterLayout.LOOPBACK_HOST::equals)) {
-        flags.put("allowed-networks", "127.0.0.0/8,::1/128");
-      }
       flags.put("data-directory", context.getDataDirectory());
+    }
+    if (node.role() != Role.BUILDER
+        && layout.nodes().stream()
+            .map(NodeSpec::host)
+            .allMatch(ClusterLayout.LOOPBACK_HOST::equals)) {
+      flags.put(
+          node.role() == Role.API ? "allowed-networks" : "alias-allowed-networks",
+          "127.0.0.0/8,::1/128");
     }
     context.findSettings().forEach((flag, value) -> flags.replaceValues(flag, List.of(value)));
     return flags;

@@ -1,5 +1,8 @@
 package io.sablewire.launcher.node;
 
+import com.google.common.base.Joiner;
+import com.google.common.net.HostAndPort;
+import io.sablewire.runtime.AddressConverter;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -18,7 +21,19 @@ public final class OverrideOptions {
       description = "A JVM option for a role or one node, such as builder:-Xmx2g.")
   List<String> javaOptions = new ArrayList<>();
 
+  @Option(
+      names = "--alias-resolver",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      converter = AddressConverter.class,
+      description = "Edge nodes' resolvers for ALIAS targets that are not hosted. Default: none.")
+  List<HostAndPort> aliasResolvers = new ArrayList<>();
+
   public NodeSettings toSettings() {
-    return new NodeSettings(settings, javaOptions);
+    List<String> allSettings = new ArrayList<>(settings);
+    if (!aliasResolvers.isEmpty()) {
+      allSettings.addFirst("edge:alias-resolver=" + Joiner.on(',').join(aliasResolvers));
+    }
+    return new NodeSettings(allSettings, javaOptions);
   }
 }

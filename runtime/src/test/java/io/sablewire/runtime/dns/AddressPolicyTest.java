@@ -1,4 +1,4 @@
-package io.sablewire.api.transfer;
+package io.sablewire.runtime.dns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

@@ -1,39 +1,22 @@
-package io.sablewire.api.transfer;
+package io.sablewire.runtime.dns;
 
 import com.google.common.net.InetAddresses;
-import io.netty.handler.ipfilter.IpFilterRuleType;
-import io.netty.handler.ipfilter.IpSubnetFilterRule;
+import io.sablewire.runtime.IpNetwork;
 import java.net.Inet4Address;
+import java.net.Inet6Address;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Decides to which addresses a customer may make this node send: public and allowed ones. */
+/**
+ * Decides which addresses a customer may make this node contact or serve: public and allowed ones.
+ */
 public final class AddressPolicy {
-  /** An IPv4 or IPv6 prefix. */
-  private record Network(boolean isIpv4, IpSubnetFilterRule rule) {
-    static Network parse(String cidr) {
-      String[] parts = cidr.strip().split("/", -1);
-      if (parts.length != 2) {
-        throw new IllegalArgumentException("'%s' is not ADDRESS/LENGTH".formatted(cidr));
-      }
-      InetAddress address = InetAddresses.forString(parts[0]);
-      return new Network(
-          address instanceof Inet4Address,
-          new IpSubnetFilterRule(address, Integer.parseInt(parts[1]), IpFilterRuleType.ACCEPT));
-    }
-
-    boolean contains(InetAddress address) {
-      return isIpv4 == (address instanceof Inet4Address)
-          && rule.matches(new InetSocketAddress(address, 0));
-    }
-  }
-
-  private static final Network GLOBAL_IPV6 = Network.parse("2000::/3");
+  private static final IpNetwork GLOBAL_IPV6 = IpNetwork.parse("2000::/3");
 
   /** The special-purpose blocks (RFC 6890), multicast, and the prefixes that tunnel to IPv4. */
-  private static final List<Network> NON_PUBLIC_NETWORKS =
+  private static final List<IpNetwork> NON_PUBLIC_NETWORKS =
       Stream.of(
               "0.0.0.0/8",
               "10.0.0.0/8",
@@ -53,10 +36,10 @@ public final class AddressPolicy {
               "2001:db8::/32",
               "2002::/16",
               "3fff::/20")
-          .map(Network::parse)
+          .map(IpNetwork::parse)
           .toList();
 
-  private final List<Network> allowedNetworks;
+  private final List<IpNetwork> allowedNetworks;
 
   /**
    * Creates a policy that also allows {@code allowedNetworks}.
@@ -64,7 +47,7 @@ public final class AddressPolicy {
    * @throws IllegalArgumentException if one of them is not in CIDR notation
    */
   public AddressPolicy(List<String> allowedNetworks) {
-    this.allowedNetworks = allowedNetworks.stream().map(Network::parse).toList();
+    this.allowedNetworks = allowedNetworks.stream().map(IpNetwork::parse).toList();
   }
 
   public boolean allowsAddress(InetAddress address) {
@@ -72,6 +55,19 @@ public final class AddressPolicy {
         (address instanceof Inet4Address || GLOBAL_IPV6.contains(address))
             && NON_PUBLIC_NETWORKS.stream().noneMatch(network -> network.contains(address));
     return isPublic || allowedNetworks.stream().anyMatch(network -> network.contains(address));
+  }
+
+  /** Checks the RDATA of an A or AAAA record. An IPv4-mapped address is not public. */
+  public boolean allowsRdata(byte[] rdata) {
+    try {
+      // This overload keeps an IPv4-mapped address as IPv6; a negative scope id means none.
+      return allowsAddress(
+          rdata.length == 4
+              ? InetAddress.getByAddress(rdata)
+              : Inet6Address.getByAddress(null, rdata, -1));
+    } catch (UnknownHostException e) {
+      return false;
+    }
   }
 
   /** Returns true for a host name, whose addresses must be checked whenever it is resolved. */
