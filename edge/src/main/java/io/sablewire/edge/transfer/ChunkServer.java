@@ -39,7 +39,11 @@ final class ChunkServer {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkServer.class);
   private static final int MAX_SESSIONS = 1024;
   private static final int MAX_QUEUED_REQUESTS = 64;
-  private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofMillis(20);
+  private static final Duration OFFER_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** Slices carry announcements too. Without slices, each costs both nodes a message. */
+  private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMinutes(1);
 
   /** The downloads of this node, whose verified chunks it serves. */
@@ -115,7 +119,7 @@ final class ChunkServer {
         minServedBytes = next.servedBytes;
         next.serveNextRequest();
       } else {
-        Duration timeout = sessions.isEmpty() ? IDLE_POLL_TIMEOUT : ANNOUNCEMENT_INTERVAL;
+        Duration timeout = sessions.isEmpty() ? IDLE_POLL_TIMEOUT : OFFER_POLL_INTERVAL;
         var _ = wakeups.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS);
       }
     }
@@ -237,7 +241,9 @@ final class ChunkServer {
 
     private ExchangeReply.Builder addAnnouncements(
         ImageFile subscribed, ExchangeReply.Builder reply) throws IOException {
-      nextAnnouncementNanos = System.nanoTime() + ANNOUNCEMENT_INTERVAL.toNanos();
+      // A small file passes a level of the tree with its first announcement.
+      Duration interval = announcedCount == 0 ? OFFER_POLL_INTERVAL : ANNOUNCEMENT_INTERVAL;
+      nextAnnouncementNanos = System.nanoTime() + interval.toNanos();
       PartialFile current = partialFiles.get(subscribed);
       if (reader == null || (partial != null && !partial.equals(current))) {
         for (SharedFiles catalog : catalogs) {

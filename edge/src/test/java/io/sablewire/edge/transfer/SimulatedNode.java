@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedNode implements Topology, PeerCall.Connector {
   private static final ByteString ZEROS = ByteString.copyFrom(new byte[ImageManifest.CHUNK_BYTES]);
   private static final long HEARTBEAT_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long ANNOUNCEMENT_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long OFFER_POLL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long ANNOUNCEMENT_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration LAGGING_THRESHOLD = Duration.ofMillis(100);
   private static final int HOP_DELAY_MICROS = 5000;
   private static final int MAX_LISTED_SITES = 24;
@@ -159,7 +160,7 @@ final class SimulatedNode implements Topology, PeerCall.Connector {
         var _ = sendReply(call, ExchangeReply.newBuilder());
       }
     }
-    network.scheduleEvent(network.read() + ANNOUNCEMENT_NANOS, this::sendAnnouncements);
+    network.scheduleEvent(network.read() + OFFER_POLL_NANOS, this::sendAnnouncements);
   }
 
   private void serveNextRequest() {
