@@ -150,6 +150,15 @@ final class CheckpointFiles implements DownloadTarget {
     Files.createFile(directory.resolve(MANIFEST_NAME));
   }
 
+  /** Returns a lower bound of the disk space that the rest of the download needs. */
+  long estimateMissingBytes() throws IOException {
+    long missingBytes = 0;
+    for (CheckpointFile file : files) {
+      missingBytes += file.getSizeBytes() - Files.size(directory.resolve(file.getName()));
+    }
+    return missingBytes;
+  }
+
   /** Makes a durable copy in {@code target}. Table files are immutable, and so are only linked. */
   CheckpointFiles copyFiles(Path target) throws IOException {
     Files.createDirectories(target);

@@ -15,7 +15,10 @@ import io.sablewire.store.proto.TransferRpc.CheckpointRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,17 +32,24 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointInstaller {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointInstaller.class);
 
+  /** A serving node that has not asked for a checkpoint for this long has caught up without it. */
+  static final Duration ABANDON_TIMEOUT = Duration.ofMinutes(5);
+
   private final Path directory;
   private final EdgeStore store;
+  private final DiskReserve reserve;
   private final StoreTransport transport;
   private final ChunkServer server;
   private final CheckpointSource checkpoints;
   private final Topology topology;
   private final IntConsumer receivedBytesListener;
+  private final Lock directoryLock = new ReentrantLock();
+  private volatile long attemptEndNanos = System.nanoTime();
 
   CheckpointInstaller(
       Path directory,
       EdgeStore store,
+      DiskReserve reserve,
       StoreTransport transport,
       ChunkServer server,
       CheckpointSource checkpoints,
@@ -47,6 +57,7 @@ public final class CheckpointInstaller {
       IntConsumer receivedBytesListener) {
     this.directory = directory;
     this.store = store;
+    this.reserve = reserve;
     this.transport = transport;
     this.server = server;
     this.checkpoints = checkpoints;
@@ -57,22 +68,48 @@ public final class CheckpointInstaller {
   /** Returns whether a checkpoint was installed. The old replica answers until the last step. */
   public boolean tryInstallCheckpoint(CheckpointPeer proposedSource) throws InterruptedException {
     CheckpointPeer source = proposedSource;
+    directoryLock.lockInterruptibly();
     try {
       source = selectSource(proposedSource);
       installCheckpoint(source);
       return true;
+    } catch (DiskReserve.DiskFullException e) {
+      LOG.error("Cannot download a checkpoint: {}", e.getMessage());
+      deleteDownloads();
     } catch (IOException | ExecutionException | FormatException | IllegalArgumentException e) {
       LOG.warn("Cannot download a checkpoint from address={}: {}", source.address(), e.toString());
     } catch (ReplicaException e) {
       LOG.warn(
           "Cannot install the checkpoint from address={}: {}", source.address(), e.getMessage());
       deleteDownloads();
+    } finally {
+      attemptEndNanos = System.nanoTime();
+      directoryLock.unlock();
     }
     return false;
   }
 
   public void deleteDownloads() {
-    Directories.deleteDirectory(directory);
+    directoryLock.lock();
+    try {
+      Directories.deleteDirectory(directory);
+    } finally {
+      directoryLock.unlock();
+    }
+  }
+
+  void deleteAbandonedDownloads(long nowNanos) {
+    if (store.isReady()
+        && nowNanos - attemptEndNanos > ABANDON_TIMEOUT.toNanos()
+        && directoryLock.tryLock()) {
+      try {
+        deleteDownloads();
+      } catch (ReplicaException e) {
+        LOG.warn("{}", e.getMessage());
+      } finally {
+        directoryLock.unlock();
+      }
+    }
   }
 
   private Path getSourceFile() {
@@ -116,8 +153,11 @@ public final class CheckpointInstaller {
           id.sizeBytes(),
           stopwatch.elapsed());
       CheckpointFiles files = prepareFiles(checkpoint, id);
+      // The reserve is the replica's, so a node that answers nothing may use it for a new one.
+      DiskReserve limit = store.canAnswer() ? reserve : _ -> {};
+      limit.checkSpace(files.estimateMissingBytes());
       Files.writeString(getSourceFile(), source.address().toString());
-      PartialFile partial = new PartialFile(id, files);
+      PartialFile partial = new PartialFile(id, files, limit);
       try (var _ = server.offerFile(partial)) {
         new Download(partial, subscription, peerChannels, receivedBytesListener)
             .fetchPieces(() -> false);

@@ -44,7 +44,7 @@ final class CheckpointSource implements SharedFiles {
   private static final int MAX_KNOWN_PEERS = 4096;
 
   /** A node counts as downloading for this long after its last request. */
-  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
 
   /** A node that joins later gets a new checkpoint, so that the frames after it are retained. */
   private static final Duration MAX_SHARED_AGE = Duration.ofMinutes(5);
@@ -165,17 +165,13 @@ final class CheckpointSource implements SharedFiles {
         .forEach(checkpoint -> checkpoint.takesNewPeers = false);
   }
 
-  /** Deletes idle checkpoints, until interrupted. */
-  void runExpiry() throws InterruptedException {
-    while (true) {
-      Thread.sleep(PEER_TIMEOUT);
-      checkpoints.forEach(
-          (id, checkpoint) -> {
-            if (checkpoint.files.isIdleFor(IDLE_TIMEOUT)) {
-              deleteCheckpoint(id);
-            }
-          });
-    }
+  void deleteIdleCheckpoints() {
+    checkpoints.forEach(
+        (id, checkpoint) -> {
+          if (checkpoint.files.isIdleFor(IDLE_TIMEOUT)) {
+            deleteCheckpoint(id);
+          }
+        });
   }
 
   private void deleteCheckpoint(String id) {

@@ -10,6 +10,13 @@ import java.nio.file.Path;
 public interface DiskReserve {
   long MAX_RESERVED_BYTES = 4L << 30;
 
+  /** A write would use the reserve. */
+  final class DiskFullException extends IOException {
+    DiskFullException(String message) {
+      super(message);
+    }
+  }
+
   /** Throws unless {@code byteCount} more bytes may be written. */
   void checkSpace(long byteCount) throws IOException;
 
@@ -20,7 +27,7 @@ public interface DiskReserve {
       long reservedBytes = Math.min(MAX_RESERVED_BYTES, disk.getTotalSpace() / 10);
       long usableBytes = disk.getUsableSpace();
       if (usableBytes - byteCount < reservedBytes) {
-        throw new IOException(
+        throw new DiskFullException(
             "The disk of directory=%s is too full: usableBytes=%d must cover neededBytes=%d and the replica's reservedBytes=%d"
                 .formatted(directory, usableBytes, byteCount, reservedBytes));
       }

@@ -33,7 +33,7 @@ record FileExchange(
       Installer installer)
       throws IOException, InterruptedException {
     try (BulkFile output = workDirectory.openFile(path)) {
-      PartialFile partial = new PartialFile(file, output);
+      PartialFile partial = new PartialFile(file, output, workDirectory.reserve);
       workDirectory.reserve.checkSpace(partial.estimateMissingBytes());
       try (var _ = server.offerFile(partial)) {
         IntConsumer listener =

@@ -93,6 +93,7 @@ public final class FileTransfers extends TransferImplBase {
         new CheckpointInstaller(
             limits.directory().resolve("download"),
             store,
+            limits.reserve(),
             transport,
             server,
             checkpoints,
@@ -122,9 +123,13 @@ public final class FileTransfers extends TransferImplBase {
     return installer;
   }
 
-  /** Deletes the checkpoints that no peer downloads, until interrupted. */
+  /** Deletes the checkpoints that no peer downloads, and abandoned downloads, until interrupted. */
   public void runCheckpointExpiry() throws InterruptedException {
-    checkpoints.runExpiry();
+    while (true) {
+      Thread.sleep(CheckpointSource.PEER_TIMEOUT);
+      checkpoints.deleteIdleCheckpoints();
+      installer.deleteAbandonedDownloads(System.nanoTime());
+    }
   }
 
   @Override

@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class PartialFile extends Pieces {
   final DownloadTarget output;
 
+  private final DiskReserve reserve;
   private @Nullable ImageManifest manifest;
 
   /** Keeps the intact chunks that an earlier download has left in {@code output}. */
-  PartialFile(ImageFile file, DownloadTarget output) throws IOException {
+  PartialFile(ImageFile file, DownloadTarget output, DiskReserve reserve) throws IOException {
     super(file);
     this.output = output;
+    this.reserve = reserve;
     try {
       tryUseManifest(output.readBytes(getOffset(chunkCount), getLength(chunkCount)));
     } catch (EOFException _) {
@@ -57,6 +59,7 @@ final class PartialFile extends Pieces {
         : !requireNonNull(manifest).isChunkIntact(piece, buffer)) {
       return false;
     }
+    reserve.checkSpace(bytes.size());
     output.writeBytes(getOffset(piece), buffer);
     if (piece < chunkCount) {
       markVerified(piece);

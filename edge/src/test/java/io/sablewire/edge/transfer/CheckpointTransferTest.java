@@ -237,6 +237,7 @@ final class CheckpointTransferTest {
         new CheckpointInstaller(
             target.directory.resolve("download"),
             target.store,
+            _ -> {},
             TransferNode.TRANSPORT,
             new ChunkServer(List.of(), target, BYTES_PER_SECOND, () -> false, (_, _) -> {}),
             new CheckpointSource(directory.resolve("shared"), target.store),
@@ -295,6 +296,55 @@ final class CheckpointTransferTest {
     assertThat(tryInstallCheckpoint(target)).isTrue();
 
     assertThat(obsoleteTable).doesNotExist();
+  }
+
+  @Test
+  void keepsTheDiskReserveOnlyForAReplicaThatAnswers() throws Exception {
+    target.isDiskFull = true;
+    assertThat(tryInstallCheckpoint(target)).isTrue();
+    assertEqualsSource(target);
+    long receivedBytes = countReceivedBytes(target);
+    applyBatch("b.test", 2, 1000);
+
+    assertThat(tryInstallCheckpoint(target)).isFalse();
+
+    assertThat(countReceivedBytes(target)).isEqualTo(receivedBytes);
+    assertThat(target.directory.resolve("download")).doesNotExist();
+    target.isDiskFull = false;
+    assertThat(tryInstallCheckpoint(target)).isTrue();
+    assertEqualsSource(target);
+  }
+
+  @Test
+  void deletesADownloadWhenTheDiskFillsMeanwhile() throws Exception {
+    target.store.ensureOpen();
+    target.store.startServing();
+    source.replyFilter =
+        reply -> {
+          target.isDiskFull = countReceivedBytes(target) > TABLE_BYTES / 4;
+          return Optional.of(reply);
+        };
+
+    assertThat(tryInstallCheckpoint(target)).isFalse();
+
+    assertThat(target.refusedWriteCount).hasValue(1);
+    assertThat(target.directory.resolve("download")).doesNotExist();
+  }
+
+  @Test
+  void deletesAnAbandonedDownloadOnceTheNodeServes() throws Exception {
+    leavePartialDownload(false);
+    Path download = target.directory.resolve("download");
+    long lateNanos = System.nanoTime() + CheckpointInstaller.ABANDON_TIMEOUT.toNanos() + 1;
+    target.installer.deleteAbandonedDownloads(lateNanos);
+    target.store.ensureOpen();
+    target.store.startServing();
+    target.installer.deleteAbandonedDownloads(System.nanoTime());
+    assertThat(download).isNotEmptyDirectory();
+
+    target.installer.deleteAbandonedDownloads(lateNanos);
+
+    assertThat(download).doesNotExist();
   }
 
   @Test

@@ -117,7 +117,7 @@ final class TransferNode implements Topology, ImageDemand, ServerInterceptor, Au
   private void checkSpace(long byteCount) throws IOException {
     if (isDiskFull) {
       refusedWriteCount.incrementAndGet();
-      throw new IOException("The disk is too full for byteCount=" + byteCount);
+      throw new DiskReserve.DiskFullException("The disk is too full for byteCount=" + byteCount);
     }
   }
 
