@@ -100,6 +100,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Edge node {{ $labels.site }} is unreachable or does not answer queries"
+      - alert: SablewireOriginAway
+        # The site metrics come from the API nodes, which may be away too.
+        expr: >-
+          min(sablewire_edge_data_age_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No edge node has heard from the edge log for 30 s"
       - alert: SablewireSiteLagging
         expr: >-
           max by (site) (sablewire_site_lag_seconds) > 10

@@ -282,6 +282,23 @@ tests:
       - expr: count(ALERTS{alertname="SablewireSiteLagging", alertstate="firing"})
         eval_time: 25m
         exp_samples: [{value: 1}]
+  - name: OriginAway fires
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_edge_data_age_seconds{instance="edge-1"}', values: 0+60x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireOriginAway", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{value: 1}]
+  - name: OriginAway is inactive while one node is current
+    interval: 1m
+    input_series:
+      - {series: 'sablewire_edge_data_age_seconds{instance="edge-1"}', values: 0+60x30}
+      - {series: 'sablewire_edge_data_age_seconds{instance="edge-2"}', values: 0.3x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="SablewireOriginAway", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
   - name: SiteLagging is inactive
     interval: 1m
     input_series:

@@ -5,6 +5,9 @@ import io.grpc.BindableService;
 import io.grpc.Server;
 import io.sablewire.edge.alias.AliasOptions;
 import io.sablewire.edge.alias.TargetSource;
+import io.sablewire.edge.bound.BoundOptions;
+import io.sablewire.edge.bound.ServedBound;
+import io.sablewire.edge.bound.WitnessService;
 import io.sablewire.edge.dns.AliasStatusService;
 import io.sablewire.edge.dns.DnsResponder;
 import io.sablewire.edge.replica.CachedFrameReplay;
@@ -16,11 +19,13 @@ import io.sablewire.edge.replica.RocksSettings;
 import io.sablewire.edge.replica.StarvationMonitor;
 import io.sablewire.edge.replication.CpuMeter;
 import io.sablewire.edge.replication.EdgeMetrics;
+import io.sablewire.edge.replication.KnownPeers;
 import io.sablewire.edge.replication.NodeStatus;
 import io.sablewire.edge.replication.ParentUpstream;
 import io.sablewire.edge.replication.ReplicationService;
 import io.sablewire.edge.replication.Replicator;
 import io.sablewire.edge.replication.ReportedHeads;
+import io.sablewire.edge.replication.StartupGate;
 import io.sablewire.edge.replication.Subtree;
 import io.sablewire.edge.replication.TieBreaker;
 import io.sablewire.edge.replication.TreeTopology;
@@ -60,12 +65,14 @@ public final class EdgeCommand implements Callable<Integer> {
   @Mixin AppendOptions appendOptions;
   @Mixin EdgeOptions options;
   @Mixin AliasOptions aliasOptions;
+  @Mixin BoundOptions boundOptions;
 
   private final TieBreaker tieBreaker = new TieBreaker();
 
   @Override
   public Integer call() throws Exception {
     options.validate(kafka.isConfigured());
+    boundOptions.validate(kafka.isConfigured());
     nodeOptions.checkListenAddress("--store-listen", options.storeAddress);
     return Node.run(nodeOptions, this::startNode);
   }
@@ -114,8 +121,19 @@ public final class EdgeCommand implements Callable<Integer> {
             metrics);
     node.addReadinessCheck("current", () -> !status.isStale());
     Path ageFile = directory.resolve("last-current");
+    boolean hasRunBefore = Files.exists(ageFile);
     status.getDataAge().loadAge(ageFile);
     node.startThread("data-age", () -> status.getDataAge().runSaves(ageFile));
+    ServedBound bound =
+        boundOptions.startBound(
+            node,
+            nodeOptions,
+            options.getAdvertisedAddress(),
+            directory.resolve("edge.lock"),
+            status.getDataAge()::getAge,
+            metrics);
+    StartupGate gate = new StartupGate(bound, frames, directory);
+    node.setWaitReason(gate::getWaitReason);
     Subtree subtree = new Subtree(status, options.maxChildCount, metrics);
     ReportedHeads reportedHeads = new ReportedHeads(status, frames);
     List<BindableService> services = new ArrayList<>();
@@ -134,12 +152,21 @@ public final class EdgeCommand implements Callable<Integer> {
                         reportedHeads,
                         tieBreaker,
                         metrics,
+                        hasRunBefore || bound.getBound() != null,
                         services)
                     .connectToLog(kafka, replay)
-                : new ParentUpstream(options.parents, transport, frames, status, subtree, metrics));
+                : new ParentUpstream(
+                    options.parents,
+                    loadPeers(node, directory),
+                    transport,
+                    frames,
+                    status,
+                    subtree,
+                    metrics));
     services.add(new AliasStatusService(store, aliasTargets));
     services.add(new StoreService(store, subtree, reportedHeads, tieBreaker));
     services.add(new ReplicationService(status, subtree, reportedHeads, frames, upstream));
+    services.add(new WitnessService());
     FileTransfers transfers =
         new FileTransfers(
             store,
@@ -150,7 +177,7 @@ public final class EdgeCommand implements Callable<Integer> {
                 directory,
                 DiskReserve.create(directory),
                 options.transferMegabytesPerSecond << 20,
-                status::isLagging),
+                status::needsCpuForFrames),
             node.getMetrics());
     services.add(transfers);
     if (kafka.isConfigured()) {
@@ -179,6 +206,7 @@ public final class EdgeCommand implements Callable<Integer> {
             subtree,
             reportedHeads,
             transfers.getCheckpointInstaller(),
+            gate,
             metrics);
     node.startThread(
         "replication",
@@ -187,6 +215,14 @@ public final class EdgeCommand implements Callable<Integer> {
           replicator.runReplication();
         });
     node.closeOnShutdown(server::shutdownNow);
+  }
+
+  private KnownPeers loadPeers(Node node, Path directory) {
+    KnownPeers peers = new KnownPeers(boundOptions.listWitnesses(options.getAdvertisedAddress()));
+    Path file = directory.resolve("peers");
+    peers.loadPeers(file);
+    node.startThread("peer-file", () -> peers.runSaves(file));
+    return peers;
   }
 
   private Path lockDataDirectory(Node node) throws IOException {

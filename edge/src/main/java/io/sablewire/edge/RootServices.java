@@ -47,6 +47,7 @@ record RootServices(
     ReportedHeads reportedHeads,
     TieBreaker tieBreaker,
     EdgeMetrics metrics,
+    boolean hasRunBefore,
     List<BindableService> services) {
   private static final int KAFKA_CONNECTION_COUNT = 3;
 
@@ -68,7 +69,7 @@ record RootServices(
 
   private Upstream connectToKafka(KafkaOptions kafka) throws InterruptedException {
     ClusterMonitor peers = watchPeers();
-    KafkaTopics.ensureTopics(kafka);
+    startTopicSetup(kafka);
     kafka.startLinkMonitor(node);
     KafkaLogWriter writer =
         node.closeOnShutdown(
@@ -80,6 +81,15 @@ record RootServices(
     startAppenders(writer, peers);
     node.startThread("log-end", new LogEndProber(kafka, peers, status)::runProbes);
     return new KafkaUpstream(kafka, writer, peers, options.peers, status, metrics);
+  }
+
+  /** A root that has run before does not wait for this, because the brokers may be away. */
+  private void startTopicSetup(KafkaOptions kafka) throws InterruptedException {
+    if (hasRunBefore) {
+      node.startThread("topic-setup", () -> KafkaTopics.ensureTopics(kafka));
+    } else {
+      KafkaTopics.ensureTopics(kafka);
+    }
   }
 
   private Upstream joinRootLog(Path directory, CachedFrameReplay replay) {

@@ -25,6 +25,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -53,6 +55,7 @@ public final class Node implements AutoCloseable {
   private final Router adminRouter = Router.router(vertx);
   private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final Map<String, BooleanSupplier> readinessChecks = new ConcurrentSkipListMap<>();
+  private volatile Supplier<@Nullable String> waitReason = () -> null;
   private DoubleConsumer brokerExpiry = _ -> {};
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private volatile boolean isStarted;
@@ -130,6 +133,11 @@ public final class Node implements AutoCloseable {
   /** Makes /ready answer 503 while {@code check}, which must not block, returns false. */
   public void addReadinessCheck(String name, BooleanSupplier check) {
     readinessChecks.put(name, check);
+  }
+
+  /** Adds the text of {@code reason}, unless that is null, to each 503 of /ready. */
+  public void setWaitReason(Supplier<@Nullable String> reason) {
+    waitReason = reason;
   }
 
   /** Closes {@code resource} at shutdown, in reverse order of registration, and returns it. */
@@ -240,7 +248,11 @@ public final class Node implements AutoCloseable {
     if (failedChecks.isEmpty()) {
       context.end("ready\n");
     } else {
-      Problems.sendProblem(context.response(), 503, "Failed readiness checks: " + failedChecks);
+      String reason = waitReason.get();
+      Problems.sendProblem(
+          context.response(),
+          503,
+          "Failed readiness checks: " + failedChecks + (reason == null ? "" : ": " + reason));
     }
   }
 

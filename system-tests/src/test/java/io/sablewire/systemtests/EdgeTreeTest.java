@@ -226,8 +226,9 @@ final class EdgeTreeTest {
   }
 
   @Test
-  void answersNothingWithoutABarrier() throws Exception {
+  void answersNothingAfterARebootWithoutABarrier() throws Exception {
     cluster.stopNode(RELAY);
+    cluster.clearEdgeMemory(RELAY);
     appendZone(10);
     cluster.pauseNode("log-1");
     try {
@@ -236,6 +237,10 @@ final class EdgeTreeTest {
       awaitCondition()
           .ignoreExceptions()
           .until(() -> readMetric(RELAY, "keys_written_total") >= 10);
+      awaitCondition()
+          .until(
+              () -> cluster.sendAdminRequest(RELAY, ApiRequest.get("/ready")).body(),
+              body -> body.contains("this machine has no record"));
       assertThat(
               cluster.sendAdminRequest(RELAY, ApiRequest.get("/v1/domains/zone-1.test")).status())
           .isEqualTo(503);

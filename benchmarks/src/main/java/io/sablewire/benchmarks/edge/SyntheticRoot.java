@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.sablewire.edge.bound.ServedBound;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.FrameCache;
 import io.sablewire.edge.replica.LogCursor;
@@ -14,6 +15,7 @@ import io.sablewire.edge.replication.NodeStatus;
 import io.sablewire.edge.replication.ReplicationService;
 import io.sablewire.edge.replication.Replicator;
 import io.sablewire.edge.replication.ReportedHeads;
+import io.sablewire.edge.replication.StartupGate;
 import io.sablewire.edge.replication.Subtree;
 import io.sablewire.edge.replication.TreeTopology;
 import io.sablewire.edge.replication.Upstream;
@@ -81,10 +83,12 @@ final class SyntheticRoot implements Upstream {
                 new FileTransfers.Limits(directory, DiskReserve.create(directory), 1, () -> false),
                 new PrometheusRegistry())
             .getCheckpointInstaller();
+    StartupGate gate = new StartupGate(ServedBound.createUnstored(), frames, directory);
     startThread("heartbeat", subtree::runHeartbeats);
     startThread(
         "replication",
-        new Replicator(this, status, frames, subtree, heads, installer, metrics)::runReplication);
+        new Replicator(this, status, frames, subtree, heads, installer, gate, metrics)
+            ::runReplication);
   }
 
   private void startThread(String name, Node.Task task) {

@@ -117,6 +117,7 @@ public final class FaultInjector {
   private static int getMinNodeCount(FaultKind kind, String role) {
     return switch (kind) {
       case EMPTY_DISK, OLD_DISK, LAGGING_STANDBY, STALE_PRIMARY -> 3;
+      case ORIGIN_LOSS -> 2;
       case RETENTION -> role.equals("edge") ? 3 : 1;
       default -> 1;
     };
@@ -254,7 +255,7 @@ public final class FaultInjector {
   private void injectFault(Target target, Node node, Duration downtime)
       throws IOException, SQLException, ExecutionException, InterruptedException {
     Path dataDirectory = Path.of(node.dataDirectory());
-    if (target.kind().needsRelay()) {
+    if (target.kind().needsRelay() && target.kind() != FaultKind.ORIGIN_LOSS) {
       relayFaults.throttleRelay(node, downtime);
     }
     switch (target.kind()) {
@@ -286,6 +287,7 @@ public final class FaultInjector {
         relayFaults.throttleRelay(node, downtime);
         nodes.startNode(parent);
       }
+      case ORIGIN_LOSS -> restartRelaysWithoutOrigin(node, downtime);
       case KILL_ROLE -> {
         nodes.killNodes(nodes.findNodes(target.role()));
         nodes.runLocalCommand("up");
@@ -311,6 +313,28 @@ public final class FaultInjector {
       case FAILING_BUILD -> dataFaults.failBuilds(downtime);
       default -> throw new IllegalArgumentException("target=" + target + " needs a step");
     }
+  }
+
+  private void restartRelaysWithoutOrigin(Node oldDiskRelay, Duration downtime)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    List<Node> relays = relayFaults.listRelays();
+    List<String> relayNames = relays.stream().map(Node::name).toList();
+    pauseNodes(List.of(oldDiskRelay), Duration.ofMillis(100), () -> copyDisk(oldDiskRelay));
+    Thread.sleep(INTERVAL);
+    nodes.killNodes(
+        clients.cluster().nodes().stream()
+            .filter(node -> !relayNames.contains(node.name()))
+            .toList());
+    // Meanwhile the relays exchange the frames that only some have.
+    Thread.sleep(downtime);
+    for (Node relay : relays) {
+      nodes.killNodes(List.of(relay));
+      if (relay.name().equals(oldDiskRelay.name())) {
+        replaceDiskByCopy(relay);
+      }
+      nodes.startNode(relay);
+    }
+    nodes.runLocalCommand("up");
   }
 
   /** Runs {@code action} at the end of the pause. */
@@ -361,13 +385,17 @@ public final class FaultInjector {
 
   /** Waits for {@code age}, and restarts {@code node} with the copy of its disk. */
   private void restoreOldDisk(Node node, Duration age) throws IOException, InterruptedException {
-    Path dataDirectory = Path.of(node.dataDirectory());
     Thread.sleep(age);
     nodes.waitUntilReady();
     nodes.killNodes(List.of(node));
+    replaceDiskByCopy(node);
+    nodes.startNode(node);
+  }
+
+  private static void replaceDiskByCopy(Node node) throws IOException {
+    Path dataDirectory = Path.of(node.dataDirectory());
     LocalNodes.deleteDirectory(dataDirectory);
     Files.move(resolveCopy(node), dataDirectory);
-    nodes.startNode(node);
   }
 
   private void expireLog(Node node, Duration downtime)

@@ -39,6 +39,8 @@ public enum FaultKind {
   RELAY_KILL("edge"),
   RELAY_OLD_DISK("edge"),
   RELAY_PARENT_LOSS("edge"),
+  /** Kills every node but the relays, and restarts those meanwhile, one with an old disk. */
+  ORIGIN_LOSS("edge"),
   /** This and the following kinds wait for an {@link ImportStep}. Their edge node is a root. */
   IMPORT_KILL("api", "builder", "edge", "database"),
   IMPORT_PAUSE("api", "builder", "edge", "database"),
@@ -83,6 +85,6 @@ public enum FaultKind {
   }
 
   boolean needsRelay() {
-    return name().contains("RELAY");
+    return name().contains("RELAY") || this == ORIGIN_LOSS;
   }
 }

@@ -38,6 +38,7 @@ public final class DataAge {
   private @Nullable Sample latestSample;
   private long currentNanos;
   private boolean hasBeenCurrent;
+  private boolean isLoaded;
 
   /** {@code appliedPosition} is negative while the answers may lack records up to the position. */
   DataAge(Ticker ticker, LongSupplier appliedPosition) {
@@ -61,13 +62,22 @@ public final class DataAge {
     }
   }
 
-  /** Passes the latest sample on to a child. */
-  synchronized Heartbeat.Builder addLogEnd(Heartbeat.Builder heartbeat) {
-    return latestSample == null
+  /**
+   * Passes the latest sample on to a child. Without one, or if this node {@code isCutOff} and may
+   * never reach it, the child gets this node's own age.
+   */
+  synchronized Heartbeat.Builder addLogEnd(Heartbeat.Builder heartbeat, boolean isCutOff) {
+    Sample sample = latestSample;
+    if ((sample == null || isCutOff) && (hasBeenCurrent || isLoaded)) {
+      consumeSamples();
+      long position = appliedPosition.getAsLong();
+      sample = position > 0 ? new Sample(position, currentNanos) : sample;
+    }
+    return sample == null
         ? heartbeat
         : heartbeat
-            .setLogEndPosition(latestSample.position())
-            .setLogEndAgeNanos(ticker.read() - latestSample.nanos());
+            .setLogEndPosition(sample.position())
+            .setLogEndAgeNanos(ticker.read() - sample.nanos());
   }
 
   /** Forgets the positions of a previous log. */
@@ -77,7 +87,7 @@ public final class DataAge {
   }
 
   /** A node that has never been current counts from its first start. */
-  synchronized Duration getAge() {
+  public synchronized Duration getAge() {
     consumeSamples();
     return Duration.ofNanos(ticker.read() - currentNanos);
   }
@@ -104,6 +114,7 @@ public final class DataAge {
     if (Files.exists(file)) {
       Duration age = Duration.between(Files.getLastModifiedTime(file).toInstant(), Instant.now());
       currentNanos = ticker.read() - Math.max(0, age.toNanos());
+      isLoaded = true;
     }
   }
 

@@ -47,7 +47,7 @@ public final class EdgeMetrics {
     return registerCounter(registry, "sablewire_edge_" + name + "_total", help, labelNames);
   }
 
-  void addGauge(String name, String help, DoubleSupplier value) {
+  public void addGauge(String name, String help, DoubleSupplier value) {
     GaugeWithCallback.builder()
         .name("sablewire_edge_" + name)
         .help(help)

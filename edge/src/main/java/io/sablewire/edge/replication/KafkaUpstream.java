@@ -21,6 +21,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,9 @@ public final class KafkaUpstream extends RootUpstream {
   private @Nullable RecordSource lastSource;
 
   private record RecordSource(Object connectionCount, Optional<Integer> leaderEpoch) {}
+
+  // Whether the last attempt to find the cursor in Kafka has timed out.
+  private boolean isSeekFailing;
 
   // Runs while the frames come from peers.
   private final Stopwatch peerReadTime = Stopwatch.createUnstarted();
@@ -73,7 +77,8 @@ public final class KafkaUpstream extends RootUpstream {
 
   @Override
   public Poll poll(LogCursor cursor) throws InterruptedException {
-    status.isCutOffFromKafka = peerReadTime.elapsed().compareTo(CUT_OFF_TIMEOUT) > 0;
+    status.isCutOffFromKafka =
+        isSeekFailing || peerReadTime.elapsed().compareTo(CUT_OFF_TIMEOUT) > 0;
     try {
       return super.poll(cursor);
     } catch (InterruptException e) {
@@ -93,6 +98,9 @@ public final class KafkaUpstream extends RootUpstream {
       // The replica may have been discarded during the peer reads.
       peerReadTime.reset();
     }
+    if (isSeekFailing && !status.store.isReady() && isBehindPeers()) {
+      return copyFromPeers(cursor);
+    }
     if (peerReadTime.isRunning() || tryStartPeerReads(cursor)) {
       return pollPeers(cursor);
     }
@@ -103,6 +111,11 @@ public final class KafkaUpstream extends RootUpstream {
       }
     }
     return readFrames(cursor);
+  }
+
+  @Override
+  public boolean hasCaughtUpWithPeers() {
+    return isSeekFailing && !isBehindPeers();
   }
 
   @Override
@@ -146,6 +159,7 @@ public final class KafkaUpstream extends RootUpstream {
       LOG.info("Reading Kafka again after {}", peerReadTime);
       peerReadTime.reset();
       emptyPollCount = 0;
+      isSeekFailing = false;
       seekToLastRecord(advanceCursor(cursor, frames));
     }
     return new Poll(frames, null);
@@ -168,7 +182,16 @@ public final class KafkaUpstream extends RootUpstream {
   /** Positions the consumer, or returns the outcome of the poll if the log cannot continue. */
   private @Nullable Poll seekToCursor(LogCursor cursor) throws InterruptedException {
     long position = cursor.position();
-    LogBounds bounds = LogBounds.read(consumer);
+    LogBounds bounds;
+    try {
+      bounds = LogBounds.read(consumer);
+    } catch (TimeoutException e) {
+      LOG.warn("Cannot read the edge log: {}", e.getMessage());
+      isSeekFailing = true;
+      forgetCursor();
+      return Poll.EMPTY;
+    }
+    isSeekFailing = false;
     long startOffset = bounds.startOffset();
     if (position > bounds.endOffset()) {
       return LogBounds.confirmLoss(writer, position)

@@ -201,10 +201,9 @@ public final class NodeStatus {
 
   private boolean isDegraded() {
     Heartbeat heartbeat = parentHeartbeat;
-    long forwardedPosition = Math.max(getPosition(), receiptTracker.getHeadPosition());
     return isCutOffFromKafka
         || (heartbeat != null && heartbeat.getIsDegraded())
-        || getLag(forwardedPosition).compareTo(DEGRADED_TIMEOUT) > 0;
+        || getLag(getReceivedPosition()).compareTo(DEGRADED_TIMEOUT) > 0;
   }
 
   /** Returns whether the replica is noticeably behind the log. */
@@ -225,13 +224,26 @@ public final class NodeStatus {
   /** Returns whether the node {@code childName} may stream from this one without a cycle. */
   boolean isEligibleParent(String childName) {
     return store.isReady()
-        && hasUpstream()
+        && (isRoot || parentHeartbeat != null || isRootless(null))
         && !childName.equals(name)
         && !getAncestors().contains(childName);
   }
 
-  private boolean hasUpstream() {
-    return isRoot || parentHeartbeat != null;
+  /**
+   * Returns whether this relay, or its highest ancestor, has had no parent for {@link
+   * #DEGRADED_TIMEOUT}. Its subtree stays together during a shorter search.
+   */
+  private boolean isRootless(@Nullable Heartbeat heartbeat) {
+    return !isRoot && (heartbeat == null ? isReceivingLate() : heartbeat.getIsRootless());
+  }
+
+  /** Returns whether file transfers compete with frames. Without roots, none arrive. */
+  public boolean needsCpuForFrames() {
+    return !isRootless(parentHeartbeat) && isLagging();
+  }
+
+  private long getReceivedPosition() {
+    return Math.max(getPosition(), receiptTracker.getHeadPosition());
   }
 
   private Duration getLag(long position) {
@@ -244,14 +256,17 @@ public final class NodeStatus {
   }
 
   Heartbeat createHeartbeat() {
+    boolean isRootless = isRootless(parentHeartbeat);
     return dataAge
-        .addLogEnd(Heartbeat.newBuilder())
+        .addLogEnd(Heartbeat.newBuilder(), isRootless)
+        .setIsRootless(isRootless)
+        .setReceivedPosition(getReceivedPosition())
         .setHeadPosition(Math.max(lagTracker.getHeadPosition(), getPosition()))
         .setMajorityPosition(majority.getRecentPosition())
         .addAllPath(getAncestors())
         .addPath(name)
         .setSendNanos(System.nanoTime())
-        .setIsDegraded(isDegraded())
+        .setIsDegraded(isRootless || isDegraded())
         .setPathDelayMicros(pathDelayMicros)
         .build();
   }

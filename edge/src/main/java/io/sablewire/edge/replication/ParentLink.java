@@ -162,6 +162,12 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
     return lastMessage.getIsDisplaced() || lastMessage.getHeartbeat().getIsDegraded();
   }
 
+  /** Returns whether the parent is known to have no frame after {@code position}. */
+  synchronized boolean isExhaustedAt(long position) {
+    return lastMessage.hasHeartbeat()
+        && lastMessage.getHeartbeat().getReceivedPosition() <= position;
+  }
+
   /** Returns whether no frame has arrived for {@link #FRAME_TIMEOUT}. The log may be quiet. */
   boolean isIdle() {
     return isIdleFor(FRAME_TIMEOUT);
@@ -204,6 +210,11 @@ final class ParentLink implements ClientResponseObserver<ChildMessage, ParentMes
     Heartbeat heartbeat = message.getHeartbeat();
     if (heartbeat.getPathList().contains(status.name)) {
       throw new IOException("cycle in path=" + heartbeat.getPathList());
+    }
+    // Its ancestors can take a node as their parent only after it has left them.
+    if (heartbeat.getIsRootless() && heartbeat.getReceivedPosition() < status.getPosition()) {
+      throw new IOException(
+          "it has no path to a root, and only position=" + heartbeat.getReceivedPosition());
     }
     long nowNanos = System.nanoTime();
     if (!lastMessage.hasHeartbeat()) {

@@ -35,6 +35,10 @@ final class ParentSelector {
   static final int MIN_GAIN_MICROS = 8000;
 
   private static final long MIN_ROUND_GRACE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Known peers may be anywhere, and the farthest may be the only one with the newest frames. */
+  private static final long PEER_ROUND_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final int URGENT_ROUND_SIZE = 4;
   private static final int MAX_VACANCY_PROBES = 16;
   private static final int FALLBACK_COUNT = 4;
@@ -48,6 +52,9 @@ final class ParentSelector {
   private static final Comparator<Candidate> PREFERENCE =
       comparing((Candidate candidate) -> !candidate.reply().getHasFrames())
           .thenComparing(candidate -> candidate.reply().getIsDegraded())
+          .thenComparingLong(
+              candidate ->
+                  candidate.reply().getIsDegraded() ? -candidate.reply().getReceivedPosition() : 0)
           .thenComparingLong(Candidate::getCostMicros);
 
   /** Ends a search in which a node reports that another node has the caller's name. */
@@ -74,12 +81,14 @@ final class ParentSelector {
   record Selection(@Nullable Candidate best, @Nullable Candidate parent) {}
 
   private final List<HostAndPort> seeds;
+  private final KnownPeers knownPeers;
   private final Prober prober;
   private volatile List<HostAndPort> rootAddresses = List.of();
   // The best candidates of the last search. Trying them first avoids round trips to the roots.
   private volatile List<HostAndPort> fallbackAddresses = List.of();
 
-  ParentSelector(List<HostAndPort> seeds, Prober prober) {
+  ParentSelector(List<HostAndPort> seeds, KnownPeers knownPeers, Prober prober) {
+    this.knownPeers = knownPeers;
     this.seeds = List.copyOf(seeds);
     this.prober = prober;
   }
@@ -139,6 +148,10 @@ final class ParentSelector {
       }
       if (!isFinished()) {
         probeRound(rootAddresses, listingRequest);
+      }
+      if (request.getAcceptsRootless()
+          && replies.stream().allMatch(candidate -> candidate.reply().getIsDegraded())) {
+        probeRound(knownPeers.listPeers(), listingRequest, PEER_ROUND_GRACE_NANOS);
       }
       if (!isUrgent && parentAddress != null) {
         probeRound(List.of(parentAddress), request);
@@ -281,6 +294,12 @@ final class ParentSelector {
 
     private void probeRound(List<HostAndPort> addresses, ProbeRequest roundRequest)
         throws InterruptedException {
+      probeRound(addresses, roundRequest, MIN_ROUND_GRACE_NANOS);
+    }
+
+    private void probeRound(
+        List<HostAndPort> addresses, ProbeRequest roundRequest, long minGraceNanos)
+        throws InterruptedException {
       List<HostAndPort> unvisited = addresses.stream().filter(visited::add).toList();
       BlockingQueue<Optional<Candidate>> results = new ArrayBlockingQueue<>(unvisited.size() + 1);
       long startNanos = System.nanoTime();
@@ -302,8 +321,7 @@ final class ParentSelector {
           // A frozen node must not delay the search by a whole probe timeout.
           long nowNanos = System.nanoTime();
           deadlineNanos =
-              Math.min(
-                  deadlineNanos, nowNanos + Math.max(MIN_ROUND_GRACE_NANOS, nowNanos - startNanos));
+              Math.min(deadlineNanos, nowNanos + Math.max(minGraceNanos, nowNanos - startNanos));
         }
       }
     }
@@ -315,6 +333,14 @@ final class ParentSelector {
       }
       if (candidate.reply().getIsEligible()) {
         replies.add(candidate);
+        // The roots are known anyway. A vacancy is likely to be far from this node's own failures.
+        if (candidate.reply().getPathCount() > 1) {
+          knownPeers.addPeer(candidate.address().toString());
+        }
+        candidate.reply().getVacanciesList().stream()
+            .filter(vacancy -> !vacancy.getAddress().equals(request.getAddress()))
+            .limit(2)
+            .forEach(vacancy -> knownPeers.addPeer(vacancy.getAddress()));
       }
       if (candidate.reply().getRootAddressesCount() > 0) {
         rootAddresses =

@@ -11,6 +11,7 @@ import io.sablewire.edge.replication.ParentSelector.Selection;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.edge.transfer.CheckpointPeer;
 import io.sablewire.runtime.Backoff;
+import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.store.proto.ReplicationGrpc;
 import io.sablewire.store.proto.ReplicationRpc.BarrierReply;
@@ -47,8 +48,15 @@ public final class ParentUpstream implements Upstream {
   /** A parent that is cut off from the log sends heartbeats, but not even the digests' frames. */
   private static final Duration STALL_REVIEW_INTERVAL = Duration.ofSeconds(15);
 
+  /** An orphan waits this long for a slot below a root before it takes a parent without one. */
+  private static final Duration ROOTLESS_DELAY = Timeouts.scaleMillis(1000);
+
+  /** An orphan asks this many known peers for images. */
+  private static final int ORPHAN_SOURCE_COUNT = 4;
+
   private record Search(FutureTask<Selection> task, boolean isUrgent, long position) {}
 
+  private final KnownPeers knownPeers;
   private final ParentProber prober;
   private final ParentSelector selector;
   private final FrameInbox inbox;
@@ -70,16 +78,21 @@ public final class ParentUpstream implements Upstream {
   private long lastReviewNanos = System.nanoTime();
   private long nextLateMoveNanos = System.nanoTime();
   private int reviewedPathDelayMicros;
+  private long detachedNanos = System.nanoTime();
+  // Whether the last search, which began without a parent, found no node to stream from.
+  private boolean hasFoundNoSource;
 
   public ParentUpstream(
       List<HostAndPort> seeds,
+      KnownPeers knownPeers,
       StoreTransport transport,
       FrameCache frameCache,
       NodeStatus status,
       Subtree subtree,
       EdgeMetrics metrics) {
     prober = new ParentProber(transport);
-    selector = new ParentSelector(seeds, prober);
+    selector = new ParentSelector(seeds, knownPeers, prober);
+    this.knownPeers = knownPeers;
     inbox = new FrameInbox(frameCache);
     backupFeed = new BackupFeed(inbox, status, metrics, prober::readFrames, System::nanoTime);
     this.status = status;
@@ -90,6 +103,7 @@ public final class ParentUpstream implements Upstream {
   @Override
   public Poll poll(LogCursor cursor) throws InterruptedException {
     if (inbox.resetIfMoved(cursor)) {
+      hasFoundNoSource = false;
       closeLinks("the replica moved to position=" + cursor.position());
     }
     maintainLinks();
@@ -160,6 +174,7 @@ public final class ParentUpstream implements Upstream {
     link = nextLink;
     if (nextLink == null) {
       status.markDetached();
+      detachedNanos = System.nanoTime();
     } else {
       nextLink.makePrimary();
       reviewedPathDelayMicros = nextLink.parent.getPathDelayMicros();
@@ -221,6 +236,7 @@ public final class ParentUpstream implements Upstream {
     failedParent = null;
     LogCursor end = inbox.getEnd();
     long position = end.position();
+    boolean isServing = status.store.isReady();
     ProbeRequest request =
         ProbeRequest.newBuilder()
             .setName(status.name)
@@ -228,6 +244,11 @@ public final class ParentUpstream implements Upstream {
             .setFrameChecksum(end.frameChecksum())
             .setLogId(status.store.getLogId())
             .setAddress(status.address.toString())
+            .setIsServing(isServing)
+            .setAcceptsRootless(
+                !isServing
+                    || (current == null
+                        && System.nanoTime() - detachedNanos > ROOTLESS_DELAY.toNanos()))
             .build();
     Set<HostAndPort> descendants =
         subtree.listSites().stream()
@@ -260,6 +281,7 @@ public final class ParentUpstream implements Upstream {
   /** Subscribes to the selected node if that is a gain, or returns a source for a checkpoint. */
   private @Nullable CheckpointPeer finishSearch(Search finished, LogCursor cursor) {
     search = null;
+    hasFoundNoSource = false;
     scheduleReview();
     if (finished.task().state() == Future.State.FAILED) {
       handleSearchFailure(finished.task().exceptionNow());
@@ -275,6 +297,7 @@ public final class ParentUpstream implements Upstream {
       current.updateLinkDelay(probedParent);
     }
     if (best == null) {
+      hasFoundNoSource = current == null;
       return null;
     }
     status.majority.recordPosition(best.reply().getMajorityPosition());
@@ -304,6 +327,12 @@ public final class ParentUpstream implements Upstream {
         nextLateMoveNanos = System.nanoTime() + MIN_LATE_MOVE_INTERVAL.toNanos();
         subscribe(best);
       }
+    } else if (current.needsReplacement()
+        && current.isExhaustedAt(cursor.position())
+        && best.reply().getReceivedPosition() > cursor.position()
+        && !best.dependsOn(current.parent.reply().getName())) {
+      // Both are cut off from the log, and the other has got further.
+      subscribe(best);
     }
     return null;
   }
@@ -347,6 +376,19 @@ public final class ParentUpstream implements Upstream {
   }
 
   @Override
+  public boolean hasCaughtUpWithPeers() {
+    ParentLink current = link;
+    return current == null
+        ? hasFoundNoSource
+        : nextLink == null && current.isExhaustedAt(status.getPosition());
+  }
+
+  @Override
+  public void rememberPeer(String address) {
+    knownPeers.addPeer(address);
+  }
+
+  @Override
   public List<HostAndPort> listRootAddresses() {
     return selector.listRootAddresses();
   }
@@ -354,7 +396,9 @@ public final class ParentUpstream implements Upstream {
   @Override
   public List<HostAndPort> listSourceAddresses() {
     ParentLink current = link;
-    return current == null ? List.of() : List.of(current.parent.address());
+    return current == null
+        ? knownPeers.listPeers().stream().limit(ORPHAN_SOURCE_COUNT).toList()
+        : List.of(current.parent.address());
   }
 
   @Override

@@ -58,6 +58,7 @@ public final class ReplicationService extends ReplicationImplBase {
     if (request.getName().isEmpty()) {
       return ProbeReply.getDefaultInstance();
     }
+    upstream.rememberPeer(request.getAddress());
     // A relay can subscribe, and have its frames compared, only once this node serves.
     if (request.hasFrameChecksum() && !status.store.isReady()) {
       reportedHeads.addHead(
@@ -79,7 +80,9 @@ public final class ReplicationService extends ReplicationImplBase {
         .setIsDegraded(heartbeat.getIsDegraded())
         .setIsEligible(
             status.isEligibleParent(request.getName())
-                && request.getLogId() <= status.store.getLogId())
+                && request.getLogId() <= status.store.getLogId()
+                && (!heartbeat.getIsRootless() || outranksCaller(heartbeat, request)))
+        .setReceivedPosition(heartbeat.getReceivedPosition())
         .setConflictingAddress(request.getListsVacancies() ? findConflictingAddress(request) : "")
         .setSlotCostMicros(subtree.getSlotCostMicros(request.getName()))
         .setHasFrames(
@@ -93,6 +96,18 @@ public final class ReplicationService extends ReplicationImplBase {
         .addAllRootAddresses(Lists.transform(upstream.listRootAddresses(), HostAndPort::toString))
         .addAllVacancies(request.getListsVacancies() ? listVacancies() : List.of())
         .build();
+  }
+
+  /**
+   * Without roots, relays gather below the one with the highest position. The lowest name breaks a
+   * tie, so that two subtrees do not attach to each other.
+   */
+  private boolean outranksCaller(Heartbeat heartbeat, ProbeRequest request) {
+    long lead = heartbeat.getReceivedPosition() - request.getPosition();
+    boolean winsTie =
+        !request.getIsServing() || heartbeat.getPath(0).compareTo(request.getName()) < 0;
+    return request.getAcceptsRootless()
+        && (request.getLogId() < status.store.getLogId() || lead > 0 || (lead == 0 && winsTie));
   }
 
   /** Returns the address of another connected node with the caller's name; empty if none. */

@@ -11,6 +11,8 @@ import io.sablewire.edge.transfer.CheckpointPeer;
 import io.sablewire.runtime.Backoff;
 import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.runtime.Timeouts;
+import io.sablewire.store.format.Frames;
+import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +35,7 @@ public final class Replicator {
   private final Subtree subtree;
   private final ReportedHeads reportedHeads;
   private final CheckpointInstaller installer;
+  private final StartupGate gate;
   private final DigestChecker digestChecker;
   private final EdgeMetrics metrics;
   private final Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
@@ -48,6 +51,7 @@ public final class Replicator {
       Subtree subtree,
       ReportedHeads reportedHeads,
       CheckpointInstaller installer,
+      StartupGate gate,
       EdgeMetrics metrics) {
     this.upstream = upstream;
     this.status = status;
@@ -56,6 +60,7 @@ public final class Replicator {
     this.subtree = subtree;
     this.reportedHeads = reportedHeads;
     this.installer = installer;
+    this.gate = gate;
     this.metrics = metrics;
     digestChecker = new DigestChecker(status, metrics);
     store.setLogChangeListener(this::forgetLog);
@@ -97,30 +102,57 @@ public final class Replicator {
       return;
     }
     if (!poll.frames().isEmpty()) {
+      if (store.isReady()) {
+        gate.raiseBound(
+            AppliedPosition.newBuilder()
+                .setLogId(store.getLogId())
+                .setPosition(cursor.position() + poll.frames().size())
+                .setFrameChecksum(Frames.getChecksum(poll.frames().getLast().bytes()))
+                .build());
+      }
       applyStartNanos = System.nanoTime();
       // Children get the frames once they have verdicts, before this node has written them.
       store.applyFrames(poll.frames(), frameCache, this::handleAppliedCommit);
       backoff.reset();
     }
     if (barrier != null
-        && barrier.checkReady(store.getCursor().position(), status.isLagging())
-        && hasAllKnownRecords()
+        && hasAllServedRecords(barrier)
+        && gate.tryRaiseBound(store.getAppliedPosition())
         && imageBarrier.checkReady(
             store.getImageStatus().incompleteDomains().size(), System.nanoTime())) {
+      LOG.info(
+          "Serving at position={} {}",
+          store.getCursor().position(),
+          barrier.isLogUnavailable() ? "without the origin" : "after a barrier");
       barrier = null;
+      gate.reset();
       store.startServing();
       subtree.publishChange();
-      LOG.info("Serving at position={}", store.getCursor().position());
       installer.deleteDownloads();
     }
     store.releasePreviousReplica();
   }
 
-  /** A barrier follows all that the node has served only if the log has lost nothing. */
-  private boolean hasAllKnownRecords() {
-    return (!status.isRoot() || uptime.elapsed().compareTo(HEAD_REPORT_TIME) > 0)
-        && reportedHeads.compareHeads() == null
-        && status.getLostPosition(store.getLogId()) == 0;
+  /** The proof is a barrier, or while the origin is away the node's served bound. */
+  private boolean hasAllServedRecords(StartupBarrier pending) {
+    boolean hasPassed = pending.checkReady(store.getCursor().position(), status.isLagging());
+    if (status.isRoot() && uptime.elapsed().compareTo(HEAD_REPORT_TIME) <= 0) {
+      return false;
+    }
+    // A barrier follows all that the node has served only if the log has lost nothing.
+    boolean hasReportedHeads = reportedHeads.compareHeads() == null;
+    if (status.getLostPosition(store.getLogId()) > 0) {
+      return false;
+    }
+    if (!pending.isLogUnavailable()) {
+      gate.clearWaitReason();
+      return hasPassed && hasReportedHeads;
+    }
+    if (!upstream.hasCaughtUpWithPeers()) {
+      gate.recordCatchUp();
+      return false;
+    }
+    return gate.checkProof(store.getAppliedPosition());
   }
 
   /** Drops everything that refers to positions of the replica's log. */

@@ -31,6 +31,8 @@ abstract class RootUpstream implements Upstream {
   private static final byte[] EMPTY_FRAME = Frames.encodeFrame(new byte[0]);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  private static final int MAX_FAILED_PEER_READS = 3;
+
   /** A root reads a peer once the log has been silent for this long. */
   static final Duration STALL_TIMEOUT = Timeouts.scaleMillis(300);
 
@@ -51,6 +53,7 @@ abstract class RootUpstream implements Upstream {
   private final List<HostAndPort> peerAddresses;
   // Set from the detection of a loss until the replica follows a later log.
   private @Nullable LogRestarter restarter;
+  private int failedPeerReadCount;
 
   RootUpstream(
       EdgeLogWriter writer,
@@ -122,6 +125,32 @@ abstract class RootUpstream implements Upstream {
         .findHealthyChannel()
         .map(peer -> PeerFrames.readFrames(peer, cursor))
         .orElse(List.of());
+  }
+
+  /** Returns whether a node that serves, below another root, is ahead of this one. */
+  final boolean isBehindPeers() {
+    return peers.listSites().stream()
+        .anyMatch(site -> ClusterMonitor.isAnswering(site) && isAhead(site));
+  }
+
+  private boolean isAhead(Site site) {
+    long logId = status.store.getLogId();
+    return site.getLogId() > logId
+        || (site.getLogId() == logId && site.getPosition() > status.getPosition());
+  }
+
+  /** Catches up without the log: by frames if a peer retains them, and else by a checkpoint. */
+  final Poll copyFromPeers(LogCursor cursor) throws InterruptedException {
+    List<byte[]> frames = cursor.position() == 0 ? List.of() : readPeerFrames(cursor);
+    if (!frames.isEmpty()) {
+      failedPeerReadCount = 0;
+      return new Poll(frames, null);
+    }
+    if (cursor.position() > 0 && ++failedPeerReadCount < MAX_FAILED_PEER_READS) {
+      return retryLater("No other root returns the frames after position=" + cursor.position());
+    }
+    failedPeerReadCount = 0;
+    return findCheckpoint(this::isAhead).orElse(Poll.EMPTY);
   }
 
   /** Returns null if the replica should continue with the log's record at {@code position}. */

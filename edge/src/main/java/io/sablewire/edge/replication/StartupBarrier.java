@@ -1,5 +1,6 @@
 package io.sablewire.edge.replication;
 
+import io.sablewire.runtime.Timeouts;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -31,6 +32,9 @@ final class StartupBarrier {
   /** After a checkpoint it is also still compiling code and compacting. */
   static final Duration CURRENT_TIME_AFTER_CHECKPOINT = Duration.ofSeconds(2);
 
+  /** The log counts as unavailable once no barrier has been appended for this long. */
+  private static final Duration APPEND_TIMEOUT = Timeouts.scaleMillis(1000);
+
   private final Duration minCurrentTime;
   private final Supplier<CompletableFuture<Long>> appendBarrier;
   private final LongSupplier nanoClock;
@@ -40,6 +44,7 @@ final class StartupBarrier {
   private int renewalCount;
   private @Nullable Long passedNanos;
   private long lastLagNanos;
+  private long lastSuccessNanos;
 
   StartupBarrier(
       Duration minCurrentTime,
@@ -49,6 +54,13 @@ final class StartupBarrier {
     this.appendBarrier = appendBarrier;
     this.nanoClock = nanoClock;
     lastLagNanos = nanoClock.getAsLong();
+    lastSuccessNanos = lastLagNanos;
+  }
+
+  /** Returns whether the calls of {@link #checkReady} have long waited for an append. */
+  boolean isLogUnavailable() {
+    return passedNanos == null
+        && nanoClock.getAsLong() - lastSuccessNanos > APPEND_TIMEOUT.toNanos();
   }
 
   /** Returns whether a replica at {@code position} should start to serve. */
@@ -68,6 +80,7 @@ final class StartupBarrier {
   /** Returns whether a replica at {@code position} may serve, and requests a barrier if needed. */
   boolean checkPassed(long position) {
     if (barrier != null && barrier.state() == Future.State.SUCCESS) {
+      lastSuccessNanos = nanoClock.getAsLong();
       boolean isRecent = nanoClock.getAsLong() - requestNanos < MAX_CATCH_UP_TIME.toNanos();
       // A barrier that the replica had passed before the request proves nothing, and is renewed. It
       // belongs to a different log, or a new Kafka cluster took it for another producer's

@@ -52,10 +52,21 @@ public interface Upstream extends AutoCloseable {
   /** Appends a barrier to the edge log and returns its position. Thread-safe. */
   CompletableFuture<Long> appendBarrier();
 
+  /**
+   * Returns whether this node has looked for newer data and found that no reachable node has any.
+   * Only the replication thread calls it.
+   */
+  default boolean hasCaughtUpWithPeers() {
+    return false;
+  }
+
+  /** Tells a relay of a node that has probed it. Thread-safe. */
+  default void rememberPeer(String address) {}
+
   /** Returns the known store addresses of roots. Thread-safe. */
   List<HostAndPort> listRootAddresses();
 
-  /** Returns the parent, if there is one, or on a root all roots. Thread-safe. */
+  /** Returns the parent, on an orphan some other relays, or on a root all roots. Thread-safe. */
   default List<HostAndPort> listSourceAddresses() {
     return listRootAddresses();
   }

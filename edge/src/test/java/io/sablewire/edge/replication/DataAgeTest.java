@@ -3,6 +3,7 @@ package io.sablewire.edge.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,20 @@ class DataAgeTest {
     restarted.loadAge(directory.resolve("age"));
 
     assertThat(restarted.getAge().toMinutes()).isBetween(60L, 70L);
+  }
+
+  @Test
+  void passesItsStoredAgeToAChildWhileTheOriginIsAway(@TempDir Path directory) throws Exception {
+    nowSeconds = 3600;
+    position = 7;
+    age.saveAge(directory.resolve("age"));
+    DataAge restarted = createAge();
+    restarted.loadAge(directory.resolve("age"));
+
+    Heartbeat heartbeat = restarted.addLogEnd(Heartbeat.newBuilder(), true).build();
+
+    assertThat(heartbeat.getLogEndPosition()).isEqualTo(7);
+    assertThat(Duration.ofNanos(heartbeat.getLogEndAgeNanos()).toMinutes()).isBetween(60L, 70L);
   }
 
   private DataAge createAge() {

@@ -26,6 +26,7 @@ final class ParentSelectorTest {
   private final ParentSelector selector =
       new ParentSelector(
           List.of(HostAndPort.fromParts("root", 1)),
+          new KnownPeers(List.of()),
           (address, request, _) -> {
             probedNames.add(address.getHost());
             Candidate node = createCandidate(address.getHost());

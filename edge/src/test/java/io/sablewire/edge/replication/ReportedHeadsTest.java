@@ -44,7 +44,14 @@ final class ReportedHeadsTest {
               subtree,
               heads,
               frames,
-              new ParentUpstream(List.of(), transport, frames, status, subtree, metrics));
+              new ParentUpstream(
+                  List.of(),
+                  new KnownPeers(List.of()),
+                  transport,
+                  frames,
+                  status,
+                  subtree,
+                  metrics));
       Server server = transport.startServer(address, Optional.empty(), List.of(service));
       ManagedChannel channel =
           transport.openChannel(HostAndPort.fromParts(address.getHost(), server.getPort()));

@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 
 /** Runs an API, builder or edge node. */
 record ApplicationDriver(NodeContext context) implements RoleDriver {
+  private static final int WITNESS_COUNT = 5;
+
   @Override
   public List<String> prepareCommand(boolean isBootstrap) throws IOException {
     Files.createDirectories(context.getDataDirectory());
@@ -35,6 +37,24 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
             .build()) {
       return context.isHttpOk(
           client, context.layout().formatUrl(context.node(), "admin") + "/ready");
+    }
+  }
+
+  /**
+   * The first relays are the witnesses of all, so that adding a relay changes no other's flags. A
+   * single witness would be needed for every start, so a second relay is only a further parent.
+   */
+  private void addRelayFlags(ListMultimap<String, Object> flags, String rootAddresses) {
+    List<String> others =
+        context.layout().findNodes(Role.EDGE).stream()
+            .filter(NodeSpec::relay)
+            .limit(WITNESS_COUNT)
+            .filter(relay -> !relay.name().equals(context.node().name()))
+            .map(relay -> relay.formatAddress("store"))
+            .toList();
+    flags.put("parents", rootAddresses + (others.size() == 1 ? "," + others.getFirst() : ""));
+    if (others.size() > 1) {
+      flags.put("witnesses", String.join(",", others));
     }
   }
 
@@ -76,7 +96,11 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
       flags.put("dnssec-key-file", context.resolveFile(EncryptionKeyFile.DNSSEC_FILE_NAME));
       flags.put("dns-listen", node.formatAddress("dns"));
       flags.put("store-listen", node.formatAddress("store"));
-      flags.put(node.relay() ? "parents" : "peers", rootAddresses);
+      if (node.relay()) {
+        addRelayFlags(flags, rootAddresses);
+      } else {
+        flags.put("peers", rootAddresses);
+      }
       long cacheMegabytes = Math.clamp(context.computeMemoryShareMegabytes() / 8, 16, 4096);
       flags.put("cache-megabytes", context.isCompact() ? 32 : cacheMegabytes);
       if (context.isCompact()) {

@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 
@@ -45,6 +47,8 @@ public final class TestCluster implements AutoCloseable {
       Suppliers.memoize(() -> start("--small"));
 
   private static final AtomicInteger DOMAIN_COUNTER = new AtomicInteger();
+
+  private static final Pattern BOUND_FILE = Pattern.compile("served position in file=([^\"]+)");
 
   private final PortRange ports;
   private final LocalCluster cluster;
@@ -238,6 +242,13 @@ public final class TestCluster implements AutoCloseable {
               return true;
             });
     Files.createDirectory(getDataDirectory(name));
+  }
+
+  /** Deletes what an edge node that is not running has in the machine's memory, like a reboot. */
+  public void clearEdgeMemory(String name) throws IOException {
+    Matcher matcher = BOUND_FILE.matcher(readLog(name));
+    checkState(matcher.find(), "The log of node=%s names no bound file", name);
+    Files.deleteIfExists(Path.of(matcher.group(1)));
   }
 
   /** Moves {@code source} into the place of the data of a node that is not running. */
