@@ -63,6 +63,7 @@ paths:
                   description: Operator only. The default is `pending`.
                 allow_takeover: {$ref: "#/components/schemas/AllowTakeover"}
                 settings: {$ref: "#/components/schemas/Settings"}
+                primaries: {$ref: "#/components/schemas/Primaries"}
       responses:
         "201": {$ref: "#/components/responses/Zone"}
         default: {$ref: "#/components/responses/Problem"}
@@ -116,6 +117,7 @@ paths:
                 status: {$ref: "#/components/schemas/ZoneStatus", description: Operator only}
                 allow_takeover: {$ref: "#/components/schemas/AllowTakeover"}
                 settings: {$ref: "#/components/schemas/Settings"}
+                primaries: {$ref: "#/components/schemas/Primaries"}
       responses:
         "200": {$ref: "#/components/responses/Zone"}
         default: {$ref: "#/components/responses/Problem"}
@@ -511,6 +513,24 @@ paths:
         - $ref: "#/components/parameters/Deadline"
       responses:
         "202": {$ref: "#/components/responses/Version"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/zones/{id}/transfer:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+    post:
+      operationId: transferZone
+      summary: Refresh a secondary zone now
+      description: The zone's `transfer` shows the outcome later. A zone without primaries answers 409.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                full: {type: boolean, description: "Takes the primary's zone by AXFR, whatever its serial"}
+      responses:
+        "202": {$ref: "#/components/responses/Zone"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/zones/{id}/explain:
     parameters:
@@ -993,6 +1013,24 @@ components:
         soa_serial: {type: [integer, "null"], minimum: 0, maximum: 4294967295}
         notify_targets: {type: [array, "null"], maxItems: 16, items: {type: string}}
         description: {type: [string, "null"], maxLength: 1024}
+    Primaries:
+      type: [array, "null"]
+      maxItems: 16
+      description: Makes the zone a secondary, whose records, SOA and NS are read-only (409). An empty list or null makes it a primary.
+      items:
+        type: object
+        additionalProperties: false
+        required: [address]
+        properties:
+          address: {type: string, examples: ["ns.example.net:53"]}
+          tsig:
+            type: object
+            additionalProperties: false
+            required: [name]
+            properties:
+              name: {type: string}
+              algorithm: {type: string, enum: [hmac-sha1, hmac-sha224, hmac-sha256, hmac-sha384, hmac-sha512], default: hmac-sha256}
+              secret: {type: string, writeOnly: true, description: "16 to 256 bytes in base64. Required in a request, and in no reply"}
     Zone:
       type: object
       additionalProperties: false
@@ -1004,6 +1042,18 @@ components:
         status: {$ref: "#/components/schemas/ZoneStatus"}
         version: {$ref: "#/components/schemas/Version"}
         settings: {$ref: "#/components/schemas/Settings"}
+        primaries: {$ref: "#/components/schemas/Primaries"}
+        transfer:
+          type: object
+          description: Only in a secondary zone. In the reply to a write, the times and the error are null.
+          additionalProperties: false
+          required: [serial, last_success_at, last_error, expires_at, expired]
+          properties:
+            serial: {type: [integer, "null"], description: Null until the first transfer}
+            last_success_at: {type: [string, "null"], format: date-time, description: When a primary last had this serial}
+            last_error: {type: [string, "null"], description: Null unless the last refresh failed}
+            expires_at: {type: [string, "null"], format: date-time}
+            expired: {type: boolean}
         build:
           type: object
           additionalProperties: false
@@ -1062,7 +1112,7 @@ components:
               type: [string, "null"]
               description: The id of a token or TSIG key, `operator`, or a database role
             address: {type: [string, "null"], description: The peer of the client's connection}
-            interface: {type: string, enum: [http, cloudflare, rfc2136, sql, system, unknown]}
+            interface: {type: string, enum: [http, cloudflare, rfc2136, sql, transfer, system, unknown]}
         rrsets:
           type: [array, "null"]
           description: The RRsets that differ; null if they are not listed, as for a large import

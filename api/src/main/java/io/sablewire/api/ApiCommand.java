@@ -16,6 +16,7 @@ import io.sablewire.api.dnssec.SwitchingWriter;
 import io.sablewire.api.dnsupdate.DatagramShedder;
 import io.sablewire.api.dnsupdate.DnsOperations;
 import io.sablewire.api.dnsupdate.DnsUpdateHandler;
+import io.sablewire.api.dnsupdate.NotifyHandler;
 import io.sablewire.api.forward.ForwardOptions;
 import io.sablewire.api.forward.OwnerTracker;
 import io.sablewire.api.history.HistoryRoutes;
@@ -33,9 +34,11 @@ import io.sablewire.api.routes.BuildRoutes;
 import io.sablewire.api.routes.DefaultSettings;
 import io.sablewire.api.routes.ExplainRoutes;
 import io.sablewire.api.routes.ForkRoutes;
+import io.sablewire.api.routes.PrimariesParser;
 import io.sablewire.api.routes.RRsetRoutes;
 import io.sablewire.api.routes.RollbackRoutes;
 import io.sablewire.api.routes.ZoneRoutes;
+import io.sablewire.api.secondary.SecondaryZones;
 import io.sablewire.api.status.StatusReader;
 import io.sablewire.api.transfer.Notifier;
 import io.sablewire.api.transfer.TransferOptions;
@@ -50,6 +53,7 @@ import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
 import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.TokenHash;
+import io.sablewire.runtime.dns.AddressPolicy;
 import io.sablewire.runtime.dns.DnsServer;
 import io.sablewire.runtime.dns.DnsServerLimits;
 import io.sablewire.store.StoreClient;
@@ -210,11 +214,27 @@ public final class ApiCommand implements Callable<Integer> {
     ZoneFileRoutes zoneFiles =
         ZoneFileRoutes.start(
             node, database, writer, dataDirectory, importOptions, authenticator::createTokenCheck);
+    AddressPolicy addressPolicy = transferOptions.createAddressPolicy();
+    SecondaryZones secondaries =
+        new SecondaryZones(
+            node,
+            database,
+            writer,
+            zoneFiles.getTransferImporter(),
+            accounts,
+            addressPolicy,
+            cipher);
     // The router tries routes in order, so the most frequent ones come first.
     List<RouteGroup> groups =
         List.of(
             new RRsetRoutes(writer, zones),
-            new ZoneRoutes(settingsWriter, zones, statusReader, registry),
+            new ZoneRoutes(
+                settingsWriter,
+                zones,
+                statusReader,
+                registry,
+                secondaries,
+                new PrimariesParser(addressPolicy, cipher)),
             new BuildRoutes(writer, database, zones, store, statusReader),
             new ForkRoutes(writer, database, store),
             zoneFiles,
@@ -250,14 +270,18 @@ public final class ApiCommand implements Callable<Integer> {
               address,
               DnsServerLimits.createDefault(),
               new DatagramShedder(
-                  new DnsUpdateHandler(
-                      authenticator, operations, server::getRefusalReason, node.getMetrics()),
+                  new NotifyHandler(
+                      new DnsUpdateHandler(
+                          authenticator, operations, server::getRefusalReason, node.getMetrics()),
+                      zones,
+                      secondaries,
+                      cipher,
+                      node.getMetrics()),
                   overload,
                   node.getMetrics())));
       Notifier notifier =
           node.closeOnShutdown(
-              new Notifier(
-                  address.getAddress(), transferOptions.createAddressPolicy(), node.getMetrics()));
+              new Notifier(address.getAddress(), addressPolicy, node.getMetrics()));
       database.addShardListener(
           shard ->
               node.startThread(

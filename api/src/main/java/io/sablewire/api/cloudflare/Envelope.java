@@ -3,6 +3,7 @@ package io.sablewire.api.cloudflare;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiResponse;
+import io.sablewire.api.write.SecondaryPolicy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +56,16 @@ record Envelope(
     return message.startsWith(DUPLICATE_RECORD) ? 81058 : 1061;
   }
 
-  /** Converts a native error. Invalid input and conflicts are 400, because SDKs retry a 409. */
+  /**
+   * Converts a native error. Invalid input and conflicts are 400, because SDKs retry a 409. A write
+   * to a secondary zone is 409 on every interface.
+   */
   static ApiResponse createError(ApiException error) {
     String message = String.valueOf(error.getMessage());
+    if (message.startsWith(SecondaryPolicy.READ_ONLY_PREFIX)) {
+      return new ApiResponse(
+          409, new Envelope(false, List.of(new Message(1004, message)), List.of(), null, null));
+    }
     int code =
         switch (error.getStatus()) {
           case 401 -> 9109;

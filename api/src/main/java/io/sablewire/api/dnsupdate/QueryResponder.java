@@ -4,6 +4,7 @@ import io.sablewire.core.build.ZoneSnapshot;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.SecondarySettings;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.zonedb.ConnectionShares;
@@ -49,6 +50,10 @@ final class QueryResponder {
         locator.listEnclosingZones(isPublic ? null : request.requireSigner().account(), name)) {
       if (!isPublic && !request.requireSigner().credential().getScope().allowsZone(zone.id())) {
         continue;
+      }
+      if (SecondarySettings.isExpired(zone.settings())) {
+        throw new RcodeException(
+            Rcode.SERVFAIL, "The secondary zone has no current data: " + zone.domain());
       }
       Message response;
       try (ZoneSnapshot snapshot = zones.openSnapshot(zone.domain())) {

@@ -10,8 +10,10 @@ import io.sablewire.api.zonefile.TransferSlots;
 import io.sablewire.core.compile.QuerySettings;
 import io.sablewire.core.dnssec.KeySet;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.SecondarySettings;
 import io.sablewire.core.model.Serials;
 import io.sablewire.core.model.Zone;
+import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.ConnectionShares;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.history.ZoneHistory;
@@ -133,6 +135,13 @@ final class TransferResponder {
    * signed zone has no stored signatures, so a secondary's answers would be bogus.
    */
   private static void checkSettings(Zone zone) {
+    if (zone.status() == ZoneStatus.SUSPENDED) {
+      throw new RcodeException(Rcode.REFUSED, "The zone is suspended: " + zone.domain());
+    }
+    if (SecondarySettings.isExpired(zone.settings())) {
+      throw new RcodeException(
+          Rcode.SERVFAIL, "The secondary zone has no current data: " + zone.domain());
+    }
     if (QuerySettings.from(zone.settings()).flattenCnames()) {
       throw new RcodeException(
           Rcode.REFUSED, "A zone with flatten_cnames cannot be transferred: " + zone.domain());

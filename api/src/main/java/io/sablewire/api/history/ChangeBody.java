@@ -94,6 +94,11 @@ record ChangeBody(
       effective.put(
           "dnssec_state", new SettingChange(readState(keys.before()), readState(keys.after())));
     }
+    effective.remove(Setting.TRANSFER_LOADED.toString());
+    SettingChange primaries = effective.remove(Setting.TRANSFER_PRIMARIES.toString());
+    if (primaries != null) {
+      effective.put("primaries", primaries);
+    }
     effective.replaceAll(
         (name, values) ->
             new SettingChange(

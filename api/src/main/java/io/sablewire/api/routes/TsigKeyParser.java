@@ -51,7 +51,7 @@ final class TsigKeyParser {
         "expected %d to %d bytes in base64".formatted(MIN_SECRET_BYTES, MAX_SECRET_BYTES));
   }
 
-  private static String parseName(String text) {
+  static String parseName(String text) {
     DnsName name = DnsName.parse(text);
     if (name.isRoot() || name.key().toWire().length > MAX_NAME_BYTES) {
       throw new IllegalArgumentException(

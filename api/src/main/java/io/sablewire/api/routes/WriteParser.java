@@ -29,9 +29,10 @@ final class WriteParser {
 
   private WriteParser() {}
 
-  static WriteRequest.CreateZone parseZoneCreation(ApiRequest request) {
+  static WriteRequest.CreateZone parseZoneCreation(ApiRequest request, PrimariesParser primaries) {
     request.getPrincipal().requireAllZones("create a zone");
-    JsonInput body = request.parseBody("name", "account", "status", "settings", "allow_takeover");
+    JsonInput body =
+        request.parseBody("name", "account", "status", "settings", "primaries", "allow_takeover");
     String account = Objects.requireNonNullElse(request.getPrincipal().account(), OPERATOR_ACCOUNT);
     JsonInput namedAccount = body.findMember("account");
     if (namedAccount != null) {
@@ -40,11 +41,13 @@ final class WriteParser {
     }
     ZoneStatus status = Objects.requireNonNullElse(parseStatus(request, body), ZoneStatus.PENDING);
     DnsName domain = body.getMember("name").parseText(DnsName::parse);
+    ObjectNode settings = parseSettings(body);
+    primaries.addSettings(body, settings, /* isNewZone= */ true);
     return new WriteRequest.CreateZone(
         domain,
         account,
         status,
-        parseSettings(body),
+        settings,
         body.isMemberTrue("allow_takeover"),
         request.getRetryGuard(domain),
         request.getAbandonmentCheck());

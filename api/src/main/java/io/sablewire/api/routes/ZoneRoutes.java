@@ -1,12 +1,15 @@
 package io.sablewire.api.routes;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.sablewire.api.auth.AccountRegistry;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
+import io.sablewire.api.http.JsonInput;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
+import io.sablewire.api.secondary.SecondaryZones;
 import io.sablewire.api.status.BuildStatus;
 import io.sablewire.api.status.StatusReader;
 import io.sablewire.api.write.WriteException;
@@ -14,13 +17,16 @@ import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Labels;
+import io.sablewire.core.model.SecondarySettings;
 import io.sablewire.core.store.BuildState;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneRow;
+import io.sablewire.zonedb.transfer.RefreshQueue;
 import io.vertx.core.http.HttpMethod;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -40,9 +46,18 @@ public final class ZoneRoutes implements RouteGroup {
   private final ZoneQueries zones;
   private final StatusReader statusReader;
   private final AccountRegistry accounts;
+  private final SecondaryZones secondaries;
+  private final PrimariesParser primaries;
 
   public ZoneRoutes(
-      ZoneWriter writer, ZoneQueries zones, StatusReader statusReader, AccountRegistry accounts) {
+      ZoneWriter writer,
+      ZoneQueries zones,
+      StatusReader statusReader,
+      AccountRegistry accounts,
+      SecondaryZones secondaries,
+      PrimariesParser primaries) {
+    this.secondaries = secondaries;
+    this.primaries = primaries;
     this.writer = writer;
     this.zones = zones;
     this.statusReader = statusReader;
@@ -55,6 +70,7 @@ public final class ZoneRoutes implements RouteGroup {
     routes.addAsync(HttpMethod.POST, "/v1/zones", this::createZone);
     routes.addAsync(HttpMethod.DELETE, "/v1/zones/:id", this::deleteZone);
     routes.addAsync(HttpMethod.POST, "/v1/zones/:id/rebuild", this::rebuildZone);
+    routes.addBlocking(HttpMethod.POST, "/v1/zones/:id/transfer", this::requestTransfer);
     routes.addBlocking(HttpMethod.GET, "/v1/zones/:id", this::getZone);
     routes.addBlocking(
         HttpMethod.GET,
@@ -68,7 +84,7 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   private CompletionStage<ApiResponse> createZone(ApiRequest request) {
-    WriteRequest.CreateZone creation = WriteParser.parseZoneCreation(request);
+    WriteRequest.CreateZone creation = WriteParser.parseZoneCreation(request, primaries);
     // Accounts cannot be deleted, so only a write that may be saved creates one.
     return writer
         .submit(creation)
@@ -98,9 +114,9 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   private CompletionStage<ApiResponse> updateZone(ApiRequest request) {
-    WriteRequest.UpdateZone update =
-        WriteParser.parseZoneUpdate(
-            request, request.parseBody("status", "settings", "allow_takeover"));
+    JsonInput body = request.parseBody("status", "settings", "primaries", "allow_takeover");
+    WriteRequest.UpdateZone update = WriteParser.parseZoneUpdate(request, body);
+    primaries.addSettings(body, update.settings(), /* isNewZone= */ false);
     return writer.submit(update).thenApply(result -> ApiResponse.ok(ZoneBody.from(result)));
   }
 
@@ -119,8 +135,26 @@ public final class ZoneRoutes implements RouteGroup {
   }
 
   private ApiResponse getZone(ApiRequest request) throws SQLException {
+    return ApiResponse.ok(readBody(ZoneAccess.readZone(zones, request)));
+  }
+
+  private ZoneBody readBody(ZoneRow row) throws SQLException {
+    return ZoneBody.from(
+        row, statusReader.readBuildStatus(row), secondaries.readStatuses(List.of(row.zone())));
+  }
+
+  private ApiResponse requestTransfer(ApiRequest request) throws SQLException {
+    boolean needsAxfr = request.parseOptionalBody("full").isMemberTrue("full");
     ZoneRow row = ZoneAccess.readZone(zones, request);
-    return ApiResponse.ok(ZoneBody.from(row, statusReader.readBuildStatus(row)));
+    if (request.getPrincipal().scope().limitsRRsets()) {
+      throw new ApiException(
+          403, "A credential that is limited to names or types can only edit records");
+    }
+    if (!SecondarySettings.isSecondary(row.zone().settings())) {
+      throw new ApiException(409, "%s is no secondary zone".formatted(row.zone().domain()));
+    }
+    secondaries.requestRefresh(row.zone().id(), needsAxfr);
+    return new ApiResponse(202, readBody(row));
   }
 
   private ApiResponse listZones(ApiRequest request) throws SQLException {
@@ -130,11 +164,13 @@ public final class ZoneRoutes implements RouteGroup {
     List<ZoneRow> candidates = listCandidates(request, buildState, scanLimit + 1);
     List<ZoneRow> scanned = candidates.subList(0, Math.min(scanLimit, candidates.size()));
     List<BuildStatus> statuses = statusReader.readBuildStatuses(scanned);
+    Map<Long, RefreshQueue.Status> transfers =
+        secondaries.readStatuses(Lists.transform(scanned, ZoneRow::zone));
     List<ZoneBody> matches = new ArrayList<>();
     int index = 0;
     for (; index < scanned.size() && matches.size() < limit; index++) {
       if (buildState == null || statuses.get(index).state() == buildState) {
-        matches.add(ZoneBody.from(scanned.get(index), statuses.get(index)));
+        matches.add(ZoneBody.from(scanned.get(index), statuses.get(index), transfers));
       }
     }
     String nextCursor =

@@ -53,6 +53,7 @@ record RollbackTarget(long zoneId, long version, boolean skipsRecordIds) {
             row.withGeneration(point.generation(), point.rrsetCount()),
             Kind.IMPORT,
             row.zone().status(),
-            ZoneSettings.parse(point.undoSettings()).toStoredJson());
+            SecondaryPolicy.resolveUndoPatch(
+                row.zone().settings(), ZoneSettings.parse(point.undoSettings()).toStoredJson()));
   }
 }

@@ -66,6 +66,7 @@ abstract class WriteOperation<R extends WriteRequest> {
       case Revert typed -> new RevertOperation(typed);
       case PatchRRsets typed -> new PatchRRsetsOperation(typed);
       case EditNames typed -> new EditNamesOperation(typed);
+      case WriteRequest.ApplyIxfr typed -> new ApplyIxfrOperation(typed);
       case DryRun typed -> new DryRunOperation(typed);
     };
   }
@@ -138,6 +139,7 @@ abstract class WriteOperation<R extends WriteRequest> {
    */
   final WriteResult validateWrite(WorkingSet rows, QuotaCheck quotas) {
     WriteResult result = computeResult(rows);
+    SecondaryPolicy.checkResult(request, rows, result);
     TokenScope scope = request.guard().credential().getScope();
     if (scope.limitsRRsets()) {
       checkResultScope(scope, rows, result);

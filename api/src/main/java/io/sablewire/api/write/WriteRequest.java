@@ -325,6 +325,18 @@ public sealed interface WriteRequest {
       implements ZoneWrite {}
 
   /**
+   * As {@link EditNames}, and patches the apex settings of a secondary zone in the same version.
+   */
+  record ApplyIxfr(
+      ZoneTarget target,
+      DnsName domain,
+      Set<DnsName> names,
+      int requestBytes,
+      NameEditor editor,
+      ObjectNode settings)
+      implements ZoneWrite {}
+
+  /**
    * Validates {@code request} against the current rows and returns its result without saving it.
    */
   record DryRun(ZoneWrite request) implements ZoneWrite {

@@ -160,7 +160,7 @@ final class ImportReport {
     }
   }
 
-  private static ObjectNode convertSoa(int ttl, String text) {
+  static ObjectNode convertSoa(int ttl, String text) {
     String[] fields = text.split(" ", -1);
     return JsonNodeFactory.instance
         .objectNode()
@@ -174,10 +174,14 @@ final class ImportReport {
         .put(Setting.SOA_MINIMUM.toString(), Long.parseLong(fields[6]));
   }
 
-  private static ObjectNode convertNs(int ttl, List<String> nameservers) {
+  static ObjectNode convertNs(int ttl, List<String> nameservers) {
     ObjectNode patch = JsonNodeFactory.instance.objectNode().put(Setting.NS_TTL.toString(), ttl);
     nameservers.forEach(patch.putArray(Setting.NAMESERVERS.toString())::add);
     return patch;
+  }
+
+  synchronized void addSettings(ObjectNode patch) {
+    settings.setAll(patch);
   }
 
   synchronized ObjectNode getSettings() {

@@ -9,10 +9,12 @@ import io.sablewire.api.http.BlockingExecutor;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
 import io.sablewire.api.routes.ZoneAccess;
+import io.sablewire.api.write.SecondaryPolicy;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
+import io.sablewire.core.model.SecondarySettings;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Node;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -53,7 +55,11 @@ public final class ZoneFileRoutes implements RouteGroup {
   private final TransferSlots importSlots = new TransferSlots("import", MAX_RUNNING_IMPORT_COUNT);
   private final TransferSlots exportSlots = new TransferSlots("export", MAX_RUNNING_EXPORT_COUNT);
 
-  private ZoneFileRoutes(ZoneDatabase database, ZoneImporter importer) {
+  private final TransferImporter transferImporter;
+
+  private ZoneFileRoutes(
+      ZoneDatabase database, ZoneImporter importer, SpillSpace space, ImportOptions options) {
+    transferImporter = new TransferImporter(importer, space, importSlots, options);
     this.importer = importer;
     zones = new ZoneQueries(database);
     this.database = database;
@@ -92,7 +98,11 @@ public final class ZoneFileRoutes implements RouteGroup {
         shard ->
             node.startThread(
                 "import-jobs-" + shard.getIndex(), () -> importer.getJobs().runMaintenance(shard)));
-    return new ZoneFileRoutes(database, importer);
+    return new ZoneFileRoutes(database, importer, space, options);
+  }
+
+  public TransferImporter getTransferImporter() {
+    return transferImporter;
   }
 
   public ImportJobs getJobs() {
@@ -147,6 +157,10 @@ public final class ZoneFileRoutes implements RouteGroup {
               if (row.isDeleted()
                   && !zones.isRequestSaved(target.zoneId(), target.guard().requestId())) {
                 throw ZoneAccess.createNotFoundError(request);
+              }
+              if (SecondarySettings.isSecondary(row.zone().settings())
+                  && !zones.isRequestSaved(target.zoneId(), target.guard().requestId())) {
+                SecondaryPolicy.checkWritable(row.zone());
               }
               try (TransferSlots.Slot slot = importSlots.createSlot(target.account())) {
                 return importer.importZoneFile(

@@ -71,7 +71,24 @@ final class ZoneImporter implements AutoCloseable {
       InputStream input,
       Mode mode,
       boolean isAsync,
-      TransferSlots.Slot slot) {}
+      TransferSlots.Slot slot,
+      @Nullable RecordSource source) {
+    Request(
+        ZoneTarget target,
+        DnsName domain,
+        InputStream input,
+        Mode mode,
+        boolean isAsync,
+        TransferSlots.Slot slot) {
+      this(target, domain, input, mode, isAsync, slot, null);
+    }
+  }
+
+  /** Supplies the records of a request that has no zone file. */
+  interface RecordSource {
+    void sortRecords(ImportReport report, SpillFile spillFile)
+        throws IOException, InterruptedException;
+  }
 
   /** {@code result} is null if the job goes on in the background. */
   record Reply(long jobId, @Nullable ImportResult result) {}
@@ -207,6 +224,10 @@ final class ZoneImporter implements AutoCloseable {
     private RangeLoader.Source sortFile(SpillFile spillFile)
         throws IOException, InterruptedException {
       request.slot().acquire();
+      if (request.source() != null) {
+        request.source().sortRecords(report, spillFile);
+        return new RangeLoader.Source(domain, spillFile, this::checkNotAborted);
+      }
       sorter.sortRecords(
           domain,
           input,

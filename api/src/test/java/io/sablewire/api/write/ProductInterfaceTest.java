@@ -171,7 +171,11 @@ class ProductInterfaceTest {
     Zone zone = fixture.createZone("formats.test");
     for (Setting setting :
         EnumSet.complementOf(
-            EnumSet.of(Setting.SOA_SERIAL, Setting.NOTIFY_TARGETS, Setting.DNSSEC_KEYS))) {
+            EnumSet.of(
+                Setting.SOA_SERIAL,
+                Setting.NOTIFY_TARGETS,
+                Setting.DNSSEC_KEYS,
+                Setting.TRANSFER_PRIMARIES))) {
       List<String> accepted =
           fixture.queryTexts(
               zone,

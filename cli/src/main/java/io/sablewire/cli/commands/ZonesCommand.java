@@ -23,7 +23,9 @@ import picocli.CommandLine.Parameters;
       HistoryCommands.History.class,
       HistoryCommands.Revert.class,
       RollbackCommands.ListPoints.class,
-      RollbackCommands.Rollback.class
+      RollbackCommands.Rollback.class,
+      SecondaryCommands.SetPrimaries.class,
+      SecondaryCommands.Transfer.class
     })
 public final class ZonesCommand {
   static final String STATUS_DESCRIPTION = "pending, active, suspended or moved. Operators only.";
@@ -70,6 +72,7 @@ public final class ZonesCommand {
   int createZone(
       @Mixin SessionOptions options,
       @Mixin WaitOptions wait,
+      @Mixin SecondaryCommands.PrimaryOptions primaries,
       @Parameters(paramLabel = "NAME") String name,
       @Option(
               names = "--account",
@@ -88,6 +91,7 @@ public final class ZonesCommand {
             .addField("name", name)
             .addField("account", account)
             .addField("status", status)
+            .addField("primaries", primaries.createMember())
             .addField("allow_takeover", allowsTakeover)
             .toMap();
     return options.runSession(

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *     none, or the apex and every name that it may have changed.
  * @param types the record types that it added, replaced or deleted
  * @param settingNames the settings that an {@code UPDATE_SETTINGS} or {@code UPDATE_STATUS} change
- *     set
+ *     set. Those of an incoming IXFR, which is an edit, do not widen its scope.
  * @param status the zone's status after a {@code CREATE_ZONE} or {@code UPDATE_STATUS} change.
  *     Events and the rows of older programs lack it.
  * @param charge {@link Charge#NONE} unless the change is an event

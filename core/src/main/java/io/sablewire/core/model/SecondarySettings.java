@@ -1,8 +1,21 @@
 package io.sablewire.core.model;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
 /** Reads the hidden settings of a secondary zone. See journal/secondary-zones.md. */
 public final class SecondarySettings {
+  /** The member of a primary's {@code tsig} that neither clients nor the history get. */
+  public static final String SECRET_MEMBER = "encrypted_secret";
+
   private SecondarySettings() {}
+
+  /** Returns a copy of a value of {@link Setting#TRANSFER_PRIMARIES} without its secrets. */
+  public static JsonNode removeSecrets(JsonNode primaries) {
+    JsonNode copy = primaries.deepCopy();
+    copy.findParents(SECRET_MEMBER).forEach(key -> ((ObjectNode) key).remove(SECRET_MEMBER));
+    return copy;
+  }
 
   public static boolean isSecondary(ZoneSettings settings) {
     return settings.hasValue(Setting.TRANSFER_PRIMARIES);

@@ -155,7 +155,7 @@ public enum Setting {
     };
   }
 
-  private static boolean isHostAndPort(JsonNode value) {
+  public static boolean isHostAndPort(JsonNode value) {
     try {
       HostAndPort address = HostAndPort.fromString(value.asText()).requireBracketsForIPv6();
       return address.getPortOrDefault(0) != 0

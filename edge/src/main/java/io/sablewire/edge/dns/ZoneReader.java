@@ -60,8 +60,10 @@ final class ZoneReader {
 
   /** Returns whether an earlier release left the zone's keys half rewritten, so of no version. */
   boolean isIncomplete() {
-    return metadata.traits().equals(ZoneTraits.ALL)
-        && snapshot.readDomainState(domain).isIncomplete(zoneId);
+    // An expired secondary zone gets the same SERVFAIL.
+    return metadata.isExpired()
+        || (metadata.traits().equals(ZoneTraits.ALL)
+            && snapshot.readDomainState(domain).isIncomplete(zoneId));
   }
 
   static @Nullable RRset findRRset(List<RRset> rrsets, int type) {

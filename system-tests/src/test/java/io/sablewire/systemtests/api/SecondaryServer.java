@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
 final class SecondaryServer implements AutoCloseable {
   enum Software {
     BIND,
-    KNOT
+    KNOT;
+
+    Process startProcess(Path directory, String configuration) throws IOException {
+      String file = Files.writeString(directory.resolve("server.conf"), configuration).toString();
+      return new ProcessBuilder(
+              this == BIND
+                  ? List.of("/usr/sbin/named", "-g", "-4", "-n2", "-c", file)
+                  : List.of("/usr/sbin/knotd", "-c", file))
+          .redirectErrorStream(true)
+          .redirectOutput(directory.resolve("server.log").toFile())
+          .start();
+    }
   }
 
   private final Software software;
@@ -45,15 +56,7 @@ final class SecondaryServer implements AutoCloseable {
           case BIND -> formatBindConfiguration(primaries, key, zoneNames);
           case KNOT -> formatKnotConfiguration(primaries, key, zoneNames);
         };
-    String file = Files.writeString(directory.resolve("server.conf"), configuration).toString();
-    process =
-        new ProcessBuilder(
-                software == Software.BIND
-                    ? List.of("/usr/sbin/named", "-g", "-4", "-n2", "-c", file)
-                    : List.of("/usr/sbin/knotd", "-c", file))
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("server.log").toFile())
-            .start();
+    process = software.startProcess(directory, configuration);
   }
 
   /** Without recursion, validation and NOTIFY, BIND sends only to its primaries. */

@@ -24,7 +24,9 @@ public record Actor(@Nullable String credentialId, @Nullable InetAddress address
     CLOUDFLARE(3),
     RFC2136(4),
     /** The function {@code update_zone_settings}. */
-    SQL(5);
+    SQL(5),
+    /** A secondary zone's refresh. */
+    TRANSFER(6);
 
     final int code;
 

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableSet;
+import io.sablewire.core.model.SecondarySettings;
+import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.model.ZoneStatus;
 import java.util.List;
@@ -81,7 +83,13 @@ public record ChangeDetails(
       JsonNode newValue = Objects.requireNonNullElse(newValues.get(name), NullNode.instance);
       // As text, because a parsed number and a validated one may differ in their Java type.
       if (!oldValue.toString().equals(newValue.toString())) {
-        changes.put(name, new SettingChange(oldValue, newValue));
+        changes.put(
+            name,
+            name.equals(Setting.TRANSFER_PRIMARIES.toString())
+                ? new SettingChange(
+                    SecondarySettings.removeSecrets(oldValue),
+                    SecondarySettings.removeSecrets(newValue))
+                : new SettingChange(oldValue, newValue));
       }
     }
     return changes;

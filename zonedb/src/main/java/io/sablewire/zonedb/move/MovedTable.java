@@ -64,7 +64,8 @@ public record MovedTable(String name, List<String> keyColumns, List<String> colu
           "uncounted_ranges",
           "usage_cursor",
           "usage_deltas",
-          "usage_edits");
+          "usage_edits",
+          "zone_refreshes");
 
   public static final String CAPTURE_PREFIX = "captured_";
 

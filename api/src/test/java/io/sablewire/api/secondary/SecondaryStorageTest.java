@@ -1,0 +1,144 @@
+package io.sablewire.api.secondary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.sablewire.api.auth.CredentialCheck;
+import io.sablewire.api.write.RetryGuard;
+import io.sablewire.api.write.WriteFixture;
+import io.sablewire.api.write.WriteRequest;
+import io.sablewire.api.write.WriteResult;
+import io.sablewire.api.write.ZoneTarget;
+import io.sablewire.core.model.Zone;
+import io.sablewire.runtime.dns.AddressPolicy;
+import io.sablewire.zonedb.Shard;
+import io.sablewire.zonedb.TestPostgres;
+import io.sablewire.zonedb.history.Actor;
+import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.transfer.RefreshQueue;
+import io.sablewire.zonedb.transfer.RefreshQueue.Claim;
+import io.sablewire.zonedb.transfer.RefreshQueue.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The refresh queue and the write path of secondary zones. Nothing here connects to a primary. */
+class SecondaryStorageTest {
+  private static final Outcome SUCCESS =
+      new Outcome(true, null, Duration.ofDays(1), Duration.ofHours(1));
+  private static final RetryGuard TRANSFER =
+      new RetryGuard(
+          null,
+          RetryGuard.NO_DEADLINE,
+          null,
+          CredentialCheck.NONE.withActor(new Actor(null, null, Actor.Interface.TRANSFER)));
+
+  private WriteFixture fixture;
+  private RefreshQueue queue;
+  private Shard shard;
+  private Zone zone;
+
+  @BeforeEach
+  void createZone() throws Exception {
+    fixture = new WriteFixture(TestPostgres.openDatabase(1));
+    queue = new RefreshQueue(fixture.database);
+    zone = fixture.createZone("secondary.test");
+    shard = fixture.database.getShard(zone.id());
+    patchSettings("{\"transfer_primaries\": [{\"address\": \"primary.invalid:53\"}]}");
+  }
+
+  @AfterEach
+  void closeDatabase() {
+    fixture.close();
+  }
+
+  @Test
+  void keepsANotifyThatArrivesDuringARefresh() throws Exception {
+    Claim claim = claimZone();
+    queue.requestRefresh(zone.id(), 2, false);
+    assertThat(queue.storeOutcome(shard, claim.lease(), SUCCESS)).isTrue();
+    Claim next = claimZone();
+    assertThat(next.notifiedMask()).isEqualTo(2);
+    assertThat(queue.storeOutcome(shard, next.lease(), SUCCESS)).isFalse();
+    assertThat(queue.claimDue(shard, 10)).isEmpty();
+  }
+
+  @Test
+  void ignoresTheHolderOfAnEndedLease() throws Exception {
+    Claim stale = claimZone();
+    fixture.queryTexts(zone, "UPDATE zone_refreshes SET due_at = now() RETURNING 1");
+    Claim current = claimZone();
+    assertThat(queue.renewLeases(shard, List.of(stale.lease(), current.lease())))
+        .containsExactly(stale.lease());
+    queue.storeOutcome(shard, stale.lease(), SUCCESS);
+    assertThat(queue.readStatuses(List.of(zone.id()))).containsValue(RefreshQueue.Status.NONE);
+  }
+
+  @Test
+  void queuesExactlyTheSecondaryZones() throws Exception {
+    fixture.createZone("primary.test");
+    claimZone();
+    patchSettings("{\"transfer_primaries\": [{\"address\": \"other.invalid:53\"}]}");
+    claimZone();
+    fixture.execute(new WriteRequest.DeleteZone(new ZoneTarget(zone.id(), null)));
+    assertThat(fixture.queryTexts(zone, "TABLE zone_refreshes")).isEmpty();
+  }
+
+  @Test
+  void refusesATransferThatBeganBeforeANewerOne() throws Exception {
+    long version = patchSettings("{\"transfer_loaded\": true, \"soa_serial\": 1}").getVersion();
+    assertThat(fixture.execute(createIxfr(version, 3)).zone().serial()).isEqualTo(3);
+    assertThatThrownBy(() -> fixture.execute(createIxfr(version, 2)))
+        .hasMessageContaining("changed at version");
+  }
+
+  @Test
+  void keepsProductsFromChangingTheApexOrTheSerial() throws Exception {
+    patchSettings("{\"transfer_loaded\": true, \"soa_serial\": 7}");
+    String update = "SELECT update_zone_settings(?, ?::jsonb)";
+    for (String patch :
+        List.of("{\"soa_ttl\": 1}", "{\"soa_serial\": null}", "{\"transfer_primaries\": null}")) {
+      assertThatThrownBy(() -> fixture.queryTexts(zone, update, zone.id(), patch))
+          .hasMessageMatching("(?s).*(read-only|HTTP API).*");
+    }
+    fixture.queryTexts(zone, update, zone.id(), "{\"min_ttl\": 5}");
+    assertThat(new ZoneQueries(fixture.database).findZone(zone.id()).orElseThrow().zone().serial())
+        .isEqualTo(7);
+  }
+
+  @Test
+  void resolvesNoHostToAnAddressThatIsNotAllowed() throws Exception {
+    for (String host : List.of("localhost", "127.0.0.1")) {
+      assertThatThrownBy(() -> new HostResolver(new AddressPolicy(List.of())).resolveHost(host))
+          .hasMessageContaining("--allowed-networks");
+      assertThat(new HostResolver(new AddressPolicy(List.of("127.0.0.0/8"))).resolveHost(host))
+          .isNotEmpty();
+    }
+  }
+
+  private Claim claimZone() throws Exception {
+    return Iterables.getOnlyElement(queue.claimDue(shard, 10));
+  }
+
+  private WriteResult patchSettings(String patch) throws Exception {
+    return fixture.execute(
+        new WriteRequest.UpdateZone(
+            new ZoneTarget(zone.id(), null).withGuard(TRANSFER),
+            null,
+            WriteFixture.parseJson(patch)));
+  }
+
+  private WriteRequest createIxfr(long version, long serial) throws Exception {
+    return new WriteRequest.ApplyIxfr(
+        new ZoneTarget(zone.id(), null, version).withGuard(TRANSFER),
+        zone.domain(),
+        Set.of(),
+        0,
+        (_, _, _) -> {},
+        WriteFixture.parseJson("{\"soa_serial\": %d}".formatted(serial)));
+  }
+}
