@@ -12,7 +12,6 @@ import com.google.common.collect.Multiset;
 import io.sablewire.api.overload.Cost;
 import io.sablewire.api.overload.Flow;
 import io.sablewire.runtime.RateMeter;
-import io.sablewire.zonedb.write.WriteTransaction;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +33,12 @@ import java.util.concurrent.locks.ReentrantLock;
  * journal/group-commit.md. Admission bounds the content. Thread-safe.
  */
 final class WriteQueue {
-  static final Cost MAX_BATCH_COST = new Cost(WriteTransaction.MAX_PREFETCH_NAMES, 4 << 20);
+  /**
+   * Times the thread count, this is what a new write can find ahead of it in the primary, the
+   * standby's replay and the change log. A flood's excess waits here instead, where accounts take
+   * turns. See journal/fairness.md.
+   */
+  static final Cost MAX_BATCH_COST = new Cost(256, 4 << 20);
 
   /** One domain commits one batch at a time, so this divided by the commit latency is its rate. */
   static final Cost MAX_HOT_BATCH_COST = new Cost(8192, 24 << 20);

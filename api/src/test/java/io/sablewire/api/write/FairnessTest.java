@@ -25,14 +25,19 @@ class FairnessTest {
   }
 
   @Test
-  void reachesASmallZoneInTwoBatchesBehindEightyBurstsOfItsAccount() throws Exception {
+  void reachesASmallZoneWithin4096WritesBehindEightyBurstsOfItsAccount() throws Exception {
     for (int i = 0; i < 80_000; i++) {
       addWrite("alice", i % 80);
     }
     addWrite("alice", -1);
-    queue.releaseSlices(queue.takeBatch(Pool.SHARED), WriteQueue.Release.EXECUTED);
-    List<Slice> second = queue.takeBatch(Pool.SHARED);
-    assertThat(second).map(Slice::flow).contains(new Flow("alice", -1L));
+    int writeCount = 0;
+    List<Slice> batch;
+    do {
+      batch = queue.takeBatch(Pool.SHARED);
+      writeCount += batch.stream().mapToInt(slice -> slice.writes().size()).sum();
+      queue.releaseSlices(batch, WriteQueue.Release.EXECUTED);
+    } while (batch.stream().noneMatch(slice -> slice.flow().equals(new Flow("alice", -1L))));
+    assertThat(writeCount).isLessThanOrEqualTo(4096);
   }
 
   @Test

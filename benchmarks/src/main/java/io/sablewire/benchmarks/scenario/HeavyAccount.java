@@ -29,6 +29,9 @@ import java.util.stream.IntStream;
 final class HeavyAccount implements AutoCloseable {
   private static final int MAX_CONNECTIONS_PER_NODE = 8192;
 
+  /** Each request scans its loop's connections, so fewer loops would limit a flood. */
+  private static final int EVENT_LOOP_COUNT = 16;
+
   private final SablewireTarget sablewire;
   private final List<SeededZone> zones;
   private final ApiClient client;
@@ -70,7 +73,7 @@ final class HeavyAccount implements AutoCloseable {
             accountCount > 1 ? cluster.operatorToken() : createToken(zones.getFirst().account()),
             ClientOptions.DEFAULT
                 .withRetries(true, false)
-                .withConcurrency(4, MAX_CONNECTIONS_PER_NODE)
+                .withConcurrency(EVENT_LOOP_COUNT, MAX_CONNECTIONS_PER_NODE)
                 .withCaFile(cluster.tlsCa() == null ? null : Path.of(cluster.tlsCa())));
   }
 
