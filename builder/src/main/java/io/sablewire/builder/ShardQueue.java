@@ -3,6 +3,8 @@ package io.sablewire.builder;
 import io.sablewire.core.queue.GroupSelector;
 import io.sablewire.core.queue.WorkQueue;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -26,7 +28,8 @@ final class ShardQueue {
   /** The waiting workers of one pool. Only the leader waits with a timeout, as in a DelayQueue. */
   private final class IdleWorkers {
     private final boolean isBulk;
-    private final Condition condition = lock.newCondition();
+    // The last to wait is woken first, because its PostgreSQL backend is in the CPU's caches.
+    private final Deque<Condition> waitingThreads = new ArrayDeque<>();
     private @Nullable Thread leader;
     private long leaderDeadlineNanos;
 
@@ -37,23 +40,26 @@ final class ShardQueue {
     @SuppressWarnings("WaitNotInLoop") // The caller loops.
     void awaitWork() throws InterruptedException {
       long delayNanos = selector.computeDelayNanos(isBulk);
-      if (!needsLeader(delayNanos)) {
-        condition.await();
-        return;
-      }
+      Condition condition = lock.newCondition();
       Thread current = Thread.currentThread();
-      leader = current;
-      leaderDeadlineNanos = System.nanoTime() + delayNanos;
+      waitingThreads.addLast(condition);
       try {
-        var _ = condition.awaitNanos(delayNanos);
+        if (needsLeader(delayNanos)) {
+          leader = current;
+          leaderDeadlineNanos = System.nanoTime() + delayNanos;
+          var _ = condition.awaitNanos(delayNanos);
+        } else {
+          condition.await();
+        }
       } finally {
+        waitingThreads.removeLastOccurrence(condition);
         leader = current.equals(leader) ? null : leader;
       }
     }
 
     void signalIfNeeded() {
-      if (lock.hasWaiters(condition) && needsLeader(selector.computeDelayNanos(isBulk))) {
-        condition.signal();
+      if (!waitingThreads.isEmpty() && needsLeader(selector.computeDelayNanos(isBulk))) {
+        waitingThreads.removeLast().signal();
       }
     }
 
