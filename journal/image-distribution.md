@@ -6,6 +6,7 @@ An image of 1.1 GB must reach 300 sites. Relays have two cores and forwarded abo
 Down the edit tree, a relay with 16 children would upload 18 GB, which takes 290 s. The same links carry the frames, whose p99 is the headline figure.
 
 All measurements below are single runs on a shared 32-core machine, at load averages of 10 to 70. Times are rough; byte counts are more reliable. Nothing ran on real links or at 300 sites.
+The choice of peers and the CPU priority have [changed since](distribution-tail.md).
 
 ## Which node sends which chunk
 

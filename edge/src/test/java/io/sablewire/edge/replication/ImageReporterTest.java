@@ -64,6 +64,7 @@ final class ImageReporterTest {
     assertThat(live.getImageIdsList()).startsWith(-49L, -48L).hasSize(live.getPointersCount());
     assertThat(relay.getMissingLiveImages()).isEqualTo(live.toBuilder().clearPointers().build());
     assertThat(relay.getMissingStagedImages().getImageIdsList()).containsExactly(77L);
+    assertThat(relay.getMissingStagedImages().getProgressList()).containsExactly(0.25f);
   }
 
   @Test

@@ -65,6 +65,8 @@ final class ImageDistributionTest {
 
     waitUntil(() -> leaf.getReceivedBytes() > IMAGE.getSizeBytes() / 4);
     assertThat(relay.images.hasFile(IMAGE.file())).isFalse();
+    waitUntil(() -> relay.images.getProgress(IMAGE.file()) > 0.2);
+    assertThat(relay.images.getProgress(IMAGE.file())).isLessThan(0.6);
     root.replyFilter = Optional::of;
 
     leaf.waitForImage(IMAGE);
