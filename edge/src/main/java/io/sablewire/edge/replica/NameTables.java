@@ -27,13 +27,13 @@ final class NameTables {
   /** An eighth of a typical entry. */
   private static final int LOAD_BYTES_PER_READ = 4;
 
-  // A load is tried at each power of two between these counts. The last scans 256 KiB in about 5
-  // ms.
+  // A load is tried at each power of two between these counts. The last scans up to 1 MiB, which
+  // holds a typical zone just below the size of an image.
   private static final int MIN_LOAD_READ_COUNT = 128;
-  private static final int MAX_LOAD_READ_COUNT = 1 << 16;
+  private static final int MAX_LOAD_READ_COUNT = 1 << 18;
 
   /** After this many reads the count restarts, because the zone may have shrunk. */
-  private static final int READ_COUNT_PERIOD = 1 << 20;
+  private static final int READ_COUNT_PERIOD = 1 << 22;
 
   private static final int BYTES_PER_SLOT = 1024;
 
