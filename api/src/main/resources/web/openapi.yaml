@@ -667,6 +667,21 @@ paths:
                 properties:
                   name: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sites/{name}/drain:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: drainSite
+      summary: Make an edge node fail /ready while it keeps answering DNS (operator)
+      responses:
+        "200": {$ref: "#/components/responses/DrainState"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: undrainSite
+      summary: End the drain of an edge node (operator)
+      responses:
+        "200": {$ref: "#/components/responses/DrainState"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/accounts:
     post:
       operationId: createAccount
@@ -866,6 +881,16 @@ components:
               algorithm: {$ref: "#/components/schemas/TsigAlgorithm"}
               secret: {type: string, contentEncoding: base64, description: "16 to 256 bytes. Default: a new secret"}
   responses:
+    DrainState:
+      description: The node has stored the state
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, drained]
+            properties:
+              name: {type: string}
+              drained: {type: boolean}
     Problem:
       description: >-
         RFC 9457 problem details. 400 malformed, 401 no valid token, 403 not allowed, over a quota or suspended, 404 not
@@ -1320,7 +1345,7 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [name, parent, position, lag_ms, data_age_ms, reachable, serving]
+            required: [name, parent, position, lag_ms, data_age_ms, reachable, drained, serving]
             properties:
               name: {type: string}
               parent: {type: [string, "null"]}
@@ -1328,4 +1353,5 @@ components:
               lag_ms: {type: integer, format: int64}
               data_age_ms: {type: [integer, "null"], format: int64, description: Time since the node was last known to be current.}
               reachable: {type: boolean}
+              drained: {type: boolean}
               serving: {type: boolean}

@@ -11,7 +11,7 @@
  * @property {number | null} last_sample_age_ms
  *
  * @typedef {{name: string, parent: string | null, position: number, lag_ms: number,
- *   reachable: boolean, serving: boolean}} Edge
+ *   reachable: boolean, drained: boolean, serving: boolean}} Edge
  * @typedef {{partition: number, lag: number, waiting_ms: number | null,
  *   builder: string | null}} Partition
  * @typedef {{stage: string, state: string, waiting_ms: number, detail: string}} Stage
@@ -187,7 +187,9 @@ function renderEdges(edges) {
     const prefix = depth === 0 ? "" : `${"    ".repeat(depth - 1)}└─ `;
     rows.push([
       createElement("span", "tree", prefix + edge.name),
-      createState(edge.reachable ? (edge.serving ? "serving" : "starting") : "unreachable"),
+      createState(
+        !edge.reachable ? "unreachable" : edge.drained ? "drained" : edge.serving ? "serving" : "starting",
+      ),
       edge.reachable ? `${formatNumber(edge.lag_ms)} ms` : "–",
       formatNumber(edge.position),
     ]);

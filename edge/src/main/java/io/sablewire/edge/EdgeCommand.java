@@ -47,6 +47,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,10 @@ public final class EdgeCommand implements Callable<Integer> {
   private void startNode(Node node) throws IOException, InterruptedException {
     StoreTransport transport = StoreTransport.fromOptions(nodeOptions);
     Path directory = lockDataDirectory(node);
+    DrainSwitch drainSwitch = new DrainSwitch(nodeOptions.getName(), directory);
+    node.addReadinessCheck(Node.UNDRAINED_CHECK, () -> !drainSwitch.isDrained());
+    node.startThread("drain-switch", drainSwitch::runPolls);
+    node.setStopDelay(Duration.ofSeconds(options.stopDelaySeconds));
     RocksSettings settings =
         new RocksSettings(
             options.cacheMegabytes << 20,
@@ -120,6 +125,7 @@ public final class EdgeCommand implements Callable<Integer> {
             new CpuMeter(responder::getUdpCpuNanos),
             metrics);
     node.addReadinessCheck("current", () -> !status.isStale());
+    status.setDrainedSource(drainSwitch::isDrained);
     Path ageFile = directory.resolve("last-current");
     boolean hasRunBefore = Files.exists(ageFile);
     status.getDataAge().loadAge(ageFile);
@@ -164,6 +170,7 @@ public final class EdgeCommand implements Callable<Integer> {
                     subtree,
                     metrics));
     services.add(new AliasStatusService(store, aliasTargets));
+    services.add(drainSwitch);
     services.add(new StoreService(store, subtree, reportedHeads, tieBreaker));
     services.add(new ReplicationService(status, subtree, reportedHeads, frames, upstream));
     services.add(new WitnessService());

@@ -142,6 +142,14 @@ final class EdgeOptions {
           "Networks without a response rate limit, or 'none'. Default: 127.0.0.0/8,::1/128.")
   List<String> rateLimitExemptNetworks = List.of("127.0.0.0/8", "::1/128");
 
+  // With the 10 s of the shutdown, the default fits the launcher's 30 s and the units' 40 s.
+  @Option(
+      names = "--stop-delay-seconds",
+      paramLabel = "SECONDS",
+      description =
+          "Time from failing /ready to stopping, if a health check polls it. Default: ${DEFAULT-VALUE}.")
+  int stopDelaySeconds = 15;
+
   /** Throws a {@link UsageException} for flags that are inconsistent or out of range. */
   void validate(boolean isRoot) {
     if (isRoot != parents.isEmpty()) {
@@ -162,6 +170,7 @@ final class EdgeOptions {
     checkMinimum("--transfer-megabytes-per-second", transferMegabytesPerSecond, 1);
     checkMinimum("--digest-interval-seconds", digestIntervalSeconds, 1);
     checkMinimum("--append-interval-millis", appendIntervalMillis, 0);
+    checkMinimum("--stop-delay-seconds", stopDelaySeconds, 0);
     checkMinimum("--dns-threads", dnsThreadCount, 1);
     checkMinimum("--rate-limit-kilobytes-per-second", rateLimitKilobytesPerSecond, 1);
   }

@@ -1,5 +1,6 @@
 package io.sablewire.runtime;
 
+import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -33,6 +34,9 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** What every node role shares: the admin server, metrics, readiness and the process lifecycle. */
 public final class Node implements AutoCloseable {
+  /** The readiness check that a drained node fails. */
+  public static final String UNDRAINED_CHECK = "undrained";
+
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
   private static final int FATAL_EXIT_CODE = 70;
@@ -58,6 +62,8 @@ public final class Node implements AutoCloseable {
   private volatile Supplier<@Nullable String> waitReason = () -> null;
   private DoubleConsumer brokerExpiry = _ -> {};
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+  private final WithdrawalTimer withdrawalTimer = new WithdrawalTimer(Ticker.systemTicker());
+  private volatile Duration stopDelay = Duration.ZERO;
   private volatile boolean isStarted;
   private volatile boolean isStopping;
 
@@ -138,6 +144,11 @@ public final class Node implements AutoCloseable {
   /** Adds the text of {@code reason}, unless that is null, to each 503 of /ready. */
   public void setWaitReason(Supplier<@Nullable String> reason) {
     waitReason = reason;
+  }
+
+  /** After a stop signal, lets the node run for up to {@code delay} while /ready answers 503. */
+  public void setStopDelay(Duration delay) {
+    stopDelay = delay;
   }
 
   /** Closes {@code resource} at shutdown, in reverse order of registration, and returns it. */
@@ -240,11 +251,17 @@ public final class Node implements AutoCloseable {
   }
 
   private void sendReadiness(RoutingContext context) {
+    List<String> excludedChecks = context.queryParam("exclude");
     List<String> failedChecks =
         readinessChecks.entrySet().stream()
+            .filter(check -> !excludedChecks.contains(check.getKey()))
             .filter(check -> !check.getValue().getAsBoolean())
             .map(Map.Entry::getKey)
             .toList();
+    // A caller that ignores draining routes no clients.
+    if (!excludedChecks.contains(UNDRAINED_CHECK)) {
+      withdrawalTimer.recordCheck(failedChecks.isEmpty());
+    }
     if (failedChecks.isEmpty()) {
       context.end("ready\n");
     } else {
@@ -278,8 +295,11 @@ public final class Node implements AutoCloseable {
   }
 
   private void closeWithTimeout() {
-    LOG.info("Stopping node={}", options.getName());
+    addReadinessCheck("not_stopping", () -> false);
+    Duration delay = withdrawalTimer.getRemainingDelay(stopDelay);
+    LOG.info("Stopping node={} after delay={}", options.getName(), delay);
     try {
+      Thread.sleep(delay);
       if (!Thread.ofPlatform().name("close").daemon().start(this::close).join(SHUTDOWN_TIMEOUT)) {
         LOG.warn("Shutdown exceeded timeout={}", SHUTDOWN_TIMEOUT);
       }

@@ -205,6 +205,10 @@ public final class ClusterMonitor implements AutoCloseable {
     return List.copyOf(sites.values());
   }
 
+  StoreTransport getTransport() {
+    return transport;
+  }
+
   /** Asks each root to forget a lost site, and throws if one does not confirm that. */
   void forgetSite(String name, Duration timeout) {
     ForgetSiteRequest request = ForgetSiteRequest.newBuilder().setName(name).build();

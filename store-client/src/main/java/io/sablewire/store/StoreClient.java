@@ -9,7 +9,9 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Deadline;
+import io.grpc.ManagedChannel;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.sablewire.core.build.ReadLimitException;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.keys.ImagePointer;
@@ -23,11 +25,13 @@ import io.sablewire.runtime.Token;
 import io.sablewire.store.FailoverCall.Kind;
 import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.StoreCodec;
+import io.sablewire.store.proto.DrainGrpc;
 import io.sablewire.store.proto.LogFormat.Build;
 import io.sablewire.store.proto.StoreGrpc.StoreFutureStub;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import io.sablewire.store.proto.StoreRpc.AuditReport;
 import io.sablewire.store.proto.StoreRpc.AwaitVersionRequest;
+import io.sablewire.store.proto.StoreRpc.DrainRequest;
 import io.sablewire.store.proto.StoreRpc.ListBuildsRequest;
 import io.sablewire.store.proto.StoreRpc.ListOpenWorkRequest;
 import io.sablewire.store.proto.StoreRpc.ListStatesRequest;
@@ -326,6 +330,34 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   /** Removes an unreachable site from {@link #listSites} of every client, until it connects. */
   public void forgetSite(String name) {
     monitor.forgetSite(name, READ_TIMEOUT);
+  }
+
+  /** Drains or undrains {@code site} at its store address, and throws unless it confirms that. */
+  public void setDrained(Site site, boolean isDrained) {
+    ManagedChannel channel =
+        monitor.getTransport().openChannel(HostAndPort.fromString(site.getAddress()));
+    try {
+      var _ =
+          DrainGrpc.newBlockingStub(channel)
+              .withDeadlineAfter(READ_TIMEOUT)
+              .setDrained(
+                  DrainRequest.newBuilder()
+                      .setName(site.getName())
+                      .setIsDrained(isDrained)
+                      .build());
+    } catch (StatusRuntimeException e) {
+      throw new StoreUnavailableException(
+          "Edge node name=%s at address=%s did not confirm drained=%b (%s). On its host, %s the file 'drained' in its data directory"
+              .formatted(
+                  site.getName(),
+                  site.getAddress(),
+                  isDrained,
+                  e.getMessage(),
+                  isDrained ? "create" : "delete"),
+          e);
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   /** Returns the last reported lag and compaction debt, without I/O. */

@@ -10,9 +10,11 @@ import io.sablewire.api.http.Routes;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.StoreClient;
+import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.store.proto.StoreRpc.Site;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.vertx.core.http.HttpMethod;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +30,7 @@ public final class OperationsRoutes implements RouteGroup {
       long lagMs,
       @Nullable Long dataAgeMs,
       boolean reachable,
+      boolean drained,
       boolean serving) {
     static EdgeBody from(Site site) {
       return new EdgeBody(
@@ -37,6 +40,7 @@ public final class OperationsRoutes implements RouteGroup {
           site.getLagMillis(),
           computeDataAgeMillis(site),
           site.getIsReachable(),
+          site.getIsDrained(),
           ClusterMonitor.isAnswering(site));
     }
   }
@@ -48,6 +52,9 @@ public final class OperationsRoutes implements RouteGroup {
       Map<String, Long> buildsByScope,
       @Nullable List<PartitionLagReader.PartitionLag> partitions,
       List<EdgeBody> edges) {}
+
+  private static final Duration SITE_REPORT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration SITE_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final String nodeName;
   private final PropagationSampler sampler;
@@ -81,6 +88,16 @@ public final class OperationsRoutes implements RouteGroup {
                     .forEach(
                         site ->
                             gauge.call(ClusterMonitor.isAnswering(site) ? 1 : 0, site.getName())))
+        .register(metrics);
+    GaugeWithCallback.builder()
+        .name("sablewire_site_drained")
+        .help("1 if an operator has drained the edge node")
+        .labelNames("site")
+        .callback(
+            gauge ->
+                store
+                    .listSites()
+                    .forEach(site -> gauge.call(site.getIsDrained() ? 1 : 0, site.getName())))
         .register(metrics);
     GaugeWithCallback.builder()
         .name("sablewire_site_lag_seconds")
@@ -119,6 +136,10 @@ public final class OperationsRoutes implements RouteGroup {
   public void registerRoutes(Routes routes) {
     routes.addBlocking(HttpMethod.GET, "/v1/cluster", this::getCluster);
     routes.addBlocking(HttpMethod.DELETE, "/v1/sites/:name", this::retireSite);
+    routes.addBlocking(
+        HttpMethod.PUT, "/v1/sites/:name/drain", request -> setDrained(request, true));
+    routes.addBlocking(
+        HttpMethod.DELETE, "/v1/sites/:name/drain", request -> setDrained(request, false));
     routes.addResource("/v1/openapi.yaml", "web/openapi.yaml", "application/yaml");
     routes.addResource("/operations", "web/operations.html", "text/html; charset=utf-8");
     routes.addResource("/operations.css", "web/operations.css", "text/css");
@@ -140,15 +161,36 @@ public final class OperationsRoutes implements RouteGroup {
             sites.stream().map(EdgeBody::from).toList()));
   }
 
+  private Site findSite(String name) {
+    return store.listSites().stream()
+        .filter(known -> known.getName().equals(name))
+        .findAny()
+        .orElseThrow(() -> new ApiException(404, "No edge node has name=" + name));
+  }
+
+  private ApiResponse setDrained(ApiRequest request, boolean isDrained)
+      throws InterruptedException {
+    request.requireOperator("drain or undrain a site");
+    request.parseOptionalBody();
+    String name = request.getPathParameter("name");
+    try {
+      store.setDrained(findSite(name), isDrained);
+    } catch (StoreUnavailableException e) {
+      throw new ApiException(503, String.valueOf(e.getMessage()));
+    }
+    // The state is stored. The wait only lets the caller's next list show it.
+    long deadlineNanos = System.nanoTime() + SITE_REPORT_TIMEOUT.toNanos();
+    while (findSite(name).getIsDrained() != isDrained && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(SITE_POLL_INTERVAL);
+    }
+    return ApiResponse.ok(Map.of("name", name, "drained", isDrained));
+  }
+
   private ApiResponse retireSite(ApiRequest request) {
     request.requireOperator("retire a site");
     request.parseOptionalBody();
     String name = request.getPathParameter("name");
-    Site site =
-        store.listSites().stream()
-            .filter(known -> known.getName().equals(name))
-            .findAny()
-            .orElseThrow(() -> new ApiException(404, "No edge node has name=" + name));
+    Site site = findSite(name);
     if (store.isConfiguredRoot(site)) {
       throw new ApiException(
           409,

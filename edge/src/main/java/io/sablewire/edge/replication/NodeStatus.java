@@ -15,6 +15,7 @@ import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's identity, lag and path in the relay tree. Thread-safe. */
@@ -48,6 +49,7 @@ public final class NodeStatus {
   private final LagTracker receiptTracker = new LagTracker(Ticker.systemTicker());
   private volatile @Nullable Heartbeat parentHeartbeat;
   private volatile int pathDelayMicros;
+  private volatile BooleanSupplier isDrained = () -> false;
   private volatile Loss loss = new Loss(0, 0);
   private volatile Duration queueDelay = Duration.ZERO;
   private volatile long heartbeatNanos = System.nanoTime();
@@ -84,6 +86,10 @@ public final class NodeStatus {
         "compaction_debt_bytes", "Pending compaction.", store::estimateCompactionDebtBytes);
     metrics.addGauge(
         "query_cpu_ratio", "Share of the cores that UDP queries use.", cpuMeter::measureRatio);
+  }
+
+  public void setDrainedSource(BooleanSupplier source) {
+    isDrained = source;
   }
 
   public DataAge getDataAge() {
@@ -287,6 +293,7 @@ public final class NodeStatus {
         .setCurrentEpochMillis(currentEpochMillis)
         .setHasFreeSlot(hasFreeSlot)
         .setIsReachable(true)
+        .setIsDrained(isDrained.getAsBoolean())
         .setLogId(logId)
         .setLostPosition(getLostPosition(logId))
         .setIsOutdated(isOutdated())

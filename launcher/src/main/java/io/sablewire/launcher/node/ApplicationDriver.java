@@ -2,6 +2,7 @@ package io.sablewire.launcher.node;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import io.sablewire.runtime.Node;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -36,7 +37,10 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
             .connectTimeout(context.computeProbeTimeout())
             .build()) {
       return context.isHttpOk(
-          client, context.layout().formatUrl(context.node(), "admin") + "/ready");
+          client,
+          context.layout().formatUrl(context.node(), "admin")
+              + "/ready?exclude="
+              + Node.UNDRAINED_CHECK);
     }
   }
 
@@ -95,6 +99,9 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
       flags.put("data-directory", context.getDataDirectory());
       flags.put("dnssec-key-file", context.resolveFile(EncryptionKeyFile.DNSSEC_FILE_NAME));
       flags.put("dns-listen", node.formatAddress("dns"));
+      if (node.host().equals(ClusterLayout.LOOPBACK_HOST)) {
+        flags.put("stop-delay-seconds", 3);
+      }
       flags.put("store-listen", node.formatAddress("store"));
       if (node.relay()) {
         addRelayFlags(flags, rootAddresses);

@@ -90,6 +90,7 @@ class AuthenticationTest {
             customer.get("/v1/accounts"),
             customer.get("/v1/accounts/customer/tokens"),
             customer.send("DELETE", "/v1/sites/edge-1", ""),
+            customer.send("PUT", "/v1/sites/edge-1/drain", ""),
             customer.get("/v1/cluster"))
         .forEach(reply -> reply.expectProblem(403, "operator token"));
   }
