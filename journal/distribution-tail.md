@@ -73,8 +73,8 @@ BoringSSL itself took 0.3 s, and all array copies 0.9 s. There is no final pass 
 
 | Tried | s/GB, first and second image | Kept |
 | --- | --- | --- |
-| Before these changes | 21.6, 13.6 | |
-| After them | 22.1, 14.3 | |
+| Before the new choice of peers and `Swarm` | 21.6, 13.6 | |
+| After them, still with announcements every 20 ms, as below | 22.1, 14.3 | |
 | Socket reads of up to 512 KiB | 23.2, 13.4 | No |
 | No inlining of Netty's pipeline and allocators | 20.3, 12.9 | No |
 | Only C1, which lacks the SHA-256 intrinsic | 23.5, 20.3 | No |
@@ -93,8 +93,9 @@ With 2,960 relays in 296 sites that are 20 ms apart, 200 MB reached half, 90% an
 | Lists with 2 ms of jitter instead of 20, and every second of the first 24 candidates in order | 4.2 | 19 |
 | Candidates in order, and a search of 60 sessions instead of 24 | 4.0 | 20 |
 | That, and far peers only while near ones are idle | 2.2 | 25 |
+| The simulation tells each node its site's members, and it always keeps them as peers | 1.3 | 18 |
 
-None was kept. The next thing to try is a site name in the peer lists.
+None was kept. The last row shows that discovery is all that is missing, so the peer lists need a site name. Guessing it from short round trips would bring the islands back wherever sites are 2 ms apart.
 
 ## Not built: distribution during the compilation
 
