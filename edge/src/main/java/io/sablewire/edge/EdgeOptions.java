@@ -80,7 +80,7 @@ final class EdgeOptions {
       names = "--cache-megabytes",
       paramLabel = "MIB",
       description =
-          "Memory of RocksDB's block cache and write buffers; the query cache takes up to an eighth more. Default: ${DEFAULT-VALUE}.")
+          "Memory of RocksDB's block cache and write buffers; the query cache takes up to three sixteenths more. Default: ${DEFAULT-VALUE}.")
   long cacheMegabytes = 512;
 
   @Option(
