@@ -3,6 +3,7 @@
 
 Runs COMMAND beside a local cluster and reports each stall of the database's writes: what the
 processes of each PostgreSQL server waited for, the replication lag, and the state of the disk.
+With TIMELINE_FILE set, it also writes one line for each half second to that file.
 """
 import collections
 import json
@@ -14,6 +15,7 @@ import threading
 import time
 
 SAMPLE_SECONDS = 0.05
+TIMELINE_SECONDS = 0.5
 MIN_STALL_SECONDS = 0.1
 MAX_REPORTED_STALLS = int(os.environ.get("MAX_REPORTED_STALLS", 4))
 QUERY = """
@@ -32,7 +34,7 @@ SELECT extract(epoch FROM clock_timestamp()),
 """ % SAMPLE_SECONDS
 
 ServerSample = collections.namedtuple("ServerSample", "time wal_bytes transaction_age lag waits")
-HostSample = collections.namedtuple("HostSample", "time written_mb discarded_mb dirty_mb")
+HostSample = collections.namedtuple("HostSample", "time written_mb discarded_mb dirty_mb busy_seconds")
 
 
 def read_text(path):
@@ -63,8 +65,10 @@ def sample_host(samples):
         disks = [line.split() for line in read_text("/proc/diskstats").splitlines()]
         disks = [disk for disk in disks if re.fullmatch(r"[vs]d[a-z]|nvme\dn\d", disk[2])]
         dirty_kb = re.search(r"Dirty: +(\d+)", read_text("/proc/meminfo"))[1]
+        ticks = [int(count) for count in read_text("/proc/stat").split(None, 9)[1:9]]
         samples.append(HostSample(time.time(), sum(int(disk[9]) for disk in disks) >> 11,
-                                  sum(int(disk[16]) for disk in disks) >> 11, int(dirty_kb) >> 10))
+                                  sum(int(disk[16]) for disk in disks) >> 11, int(dirty_kb) >> 10,
+                                  (sum(ticks) - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK")))
         time.sleep(SAMPLE_SECONDS)
 
 
@@ -130,6 +134,29 @@ def report_stalls(start_time, servers, host, flushes):
         print(" P", format_waits(during[0], 4), "\n S", format_waits(sum(during[1:], []), 3))
 
 
+def sample_written_bytes(nodes, samples):
+    while True:
+        samples.append((time.time(), read_written_gb(nodes)))
+        time.sleep(TIMELINE_SECONDS)
+
+
+def write_timeline(path, servers, host, flushes, written):
+    with open(path, "w") as file:
+        for (start, before), (end, after) in zip(written, written[1:]):
+            during = [[sample for sample in samples if start <= sample.time <= end] for samples in servers]
+            disk = [sample for sample in host if start - SAMPLE_SECONDS <= sample.time <= end]
+            if len(disk) < 2 or not during[0]:
+                continue
+            flush = max((length for time_, length in flushes if start <= time_ <= end), default=0)
+            print(f"{start:.1f} txn={1000 * max(sample.transaction_age for sample in during[0]):.0f}",
+                  f"flush={1000 * flush:.0f}",
+                  f"cores={(disk[-1].busy_seconds - disk[0].busy_seconds) / (disk[-1].time - disk[0].time):.0f}",
+                  f"disk={disk[-1].written_mb - disk[0].written_mb} discard={disk[-1].discarded_mb - disk[0].discarded_mb}",
+                  f"dirty={disk[-1].dirty_mb} wal={(during[0][-1].wal_bytes - during[0][0].wal_bytes) >> 20}",
+                  *(f"{role}={1000 * size:.0f}" for role, size in (after - before).items() if size > 0.005),
+                  "P", format_waits(during[0], 3), "S", format_waits(sum(during[1:], []), 3), file=file)
+
+
 def main():
     directory = sys.argv[1]
     cluster = json.loads(read_text(directory + "/cluster.json"))
@@ -139,6 +166,9 @@ def main():
                                 stdin=subprocess.PIPE, stdout=subprocess.PIPE) for node in databases]
     servers, host, flushes = [[] for _ in clients], [], []
     tasks = [(sample_host, (host,)), (probe_flushes, (directory, flushes))]
+    timeline_path, written = os.environ.get("TIMELINE_FILE"), []
+    if timeline_path:
+        tasks.append((sample_written_bytes, (cluster["nodes"], written)))
     for client, samples in zip(clients, servers):
         client.stdin.write(QUERY)
         client.stdin.flush()
@@ -151,6 +181,8 @@ def main():
         client.kill()
     print("written_gb", *(f"{role}={size:.1f}" for role, size in read_written_gb(cluster["nodes"]).items()))
     report_stalls(start_time, servers, host, flushes)
+    if timeline_path:
+        write_timeline(timeline_path, servers, host, flushes, written)
     return exit_code
 
 

@@ -21,6 +21,14 @@ public final class ImportOptions {
           8);
 
   @Option(
+      names = "--import-rate-mib",
+      paramLabel = "MIB",
+      description =
+          "Compressed bytes per second that large imports store in a shard while it has edits."
+              + " Default: ${DEFAULT-VALUE}.")
+  int loadRateMib = 24;
+
+  @Option(
       names = "--spill-space-mib",
       paramLabel = "MIB",
       description = "Disk space for all running imports and exports. Default: ${DEFAULT-VALUE}.")
@@ -74,6 +82,9 @@ public final class ImportOptions {
     if (rollbackRetention.isNegative() || rollbackRetention.toDays() > 36_500) {
       throw new UsageException(
           "--rollback-retention=%s must be from PT0S to P36500D", rollbackRetention);
+    }
+    if (loadRateMib < 1) {
+      throw new UsageException("--import-rate-mib=%d must be positive", loadRateMib);
     }
     if (threadCount < 1 || spillSpaceMib < 1 || maxStagedMib < 1) {
       throw new UsageException(

@@ -32,9 +32,9 @@ public final class SpillSpace {
    * Files are flushed in steps of this size. A gigabyte at once delays the commits of a database on
    * the same disk by hundreds of milliseconds (journal/disk-stalls.md).
    */
-  private static final int STEP_BYTES = 4 << 20;
+  private static final int STEP_BYTES = 2 << 20;
 
-  private static final long FREED_BYTES_PER_SECOND = 256 << 20;
+  private static final long FREED_BYTES_PER_SECOND = 64 << 20;
 
   private final Path directory;
   private final long maxBytes;

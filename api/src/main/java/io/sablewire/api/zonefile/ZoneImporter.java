@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
+import com.google.common.cache.LoadingCache;
 import com.google.common.io.ByteStreams;
 import io.sablewire.api.auth.CredentialCheck;
 import io.sablewire.api.http.ApiException;
@@ -23,6 +24,7 @@ import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.GenerationLoader;
+import io.sablewire.zonedb.bulk.LoadRateLimiter;
 import io.sablewire.zonedb.job.ImportJob;
 import io.sablewire.zonedb.job.ImportJobStore;
 import java.io.ByteArrayInputStream;
@@ -102,6 +104,7 @@ final class ZoneImporter implements AutoCloseable {
   private final ImportJobStore store;
   private final StagingBudget stagingBudget;
   private final long packedRecordCount;
+  private final LoadingCache<Integer, LoadRateLimiter> rateLimiters;
   private final RunningUploads uploads = new RunningUploads();
 
   @VisibleForTesting
@@ -124,6 +127,7 @@ final class ZoneImporter implements AutoCloseable {
     store = jobs.getStore();
     stagingBudget = new StagingBudget(database, (long) options.maxStagedMib << 20);
     packedRecordCount = options.packedRecordCount;
+    rateLimiters = LoadRateLimiter.createForShards((long) options.loadRateMib << 20);
   }
 
   ImportJobs getJobs() {
@@ -398,7 +402,12 @@ final class ZoneImporter implements AutoCloseable {
       return new RangeLoader.Target() {
         @Override
         public GenerationLoader createLoader() throws SQLException {
-          return GenerationLoader.openGeneration(database, job.zoneId(), getGeneration(isPacked));
+          GenerationLoader loader =
+              GenerationLoader.openGeneration(database, job.zoneId(), getGeneration(isPacked));
+          if (isPacked) {
+            loader.setRateLimiter(rateLimiters.getUnchecked(database.getShard(domain).getIndex()));
+          }
+          return loader;
         }
 
         @Override

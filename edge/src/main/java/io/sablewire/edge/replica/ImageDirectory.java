@@ -206,8 +206,7 @@ public final class ImageDirectory {
     if (reader == null || !readers.remove(file, reader)) {
       return false;
     }
-    deletePath(getPath(file));
-    closeReader(reader);
+    var _ = ImageDeletion.deleteFile(getPath(file), reader::close);
     return true;
   }
 

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -24,7 +25,13 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class BulkFile implements DownloadTarget {
-  private static final int FLUSH_BYTES = 8 << 20;
+  private static final int MIN_FLUSH_BYTES = 1 << 20;
+  private static final int MAX_FLUSH_BYTES = 8 << 20;
+
+  /** On a disk with slow flushes, each one is larger, to reach 250 MB/s. */
+  private static final int NANOS_PER_FLUSHED_BYTE = 4;
+
+  private static final long MAX_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
   final Path path;
   final FileChannel channel;
@@ -33,6 +40,10 @@ final class BulkFile implements DownloadTarget {
   private Future<?> flush = CompletableFuture.completedFuture(true);
   private long writtenBytes;
   private long nextCheckBytes;
+  private long flushBytes = MIN_FLUSH_BYTES;
+
+  // Written by one flush at a time, and read after it.
+  private long minFlushNanos = Long.MAX_VALUE;
 
   BulkFile(Path path, DiskReserve reserve) throws IOException {
     this.path = path;
@@ -43,10 +54,14 @@ final class BulkFile implements DownloadTarget {
   @Override
   public void writeBytes(long offset, ByteBuffer bytes) throws IOException {
     if (writtenBytes >= nextCheckBytes) {
-      nextCheckBytes = writtenBytes + FLUSH_BYTES;
+      nextCheckBytes = writtenBytes + flushBytes;
       reserve.checkSpace(bytes.remaining());
       if (writtenBytes > 0) {
         awaitFlush();
+        if (minFlushNanos != Long.MAX_VALUE) {
+          flushBytes =
+              Math.clamp(minFlushNanos / NANOS_PER_FLUSHED_BYTE, MIN_FLUSH_BYTES, MAX_FLUSH_BYTES);
+        }
         startFlush();
       }
     }
@@ -70,7 +85,13 @@ final class BulkFile implements DownloadTarget {
     FutureTask<Boolean> task =
         new FutureTask<>(
             () -> {
+              long startNanos = System.nanoTime();
               channel.force(false);
+              long flushNanos = System.nanoTime() - startNanos;
+              minFlushNanos = Math.min(minFlushNanos, flushNanos);
+              // A flush that is slower than the fastest one shares the disk, so the next one
+              // yields.
+              Thread.sleep(Duration.ofNanos(Math.min(MAX_DELAY_NANOS, flushNanos - minFlushNanos)));
               return true;
             });
     flush = task;

@@ -116,6 +116,7 @@ public final class FailoverAgent {
       startThread("clock", clock::runSteps);
       startThread("disk-probe", disk::runProbes);
       startThread("writeback", () -> new TableWriteback(data.getPath()).runWriteback());
+      startThread("wal-release", () -> new WalRelease(data.getPath()).runReleases());
       startThread("etcd-leadership", this::keepStoreLeaderOffDegradedDisk);
       startThread("etcd-comparison", members::removeDivergedMembers);
       startThread("etcd-continuity", continuity::runChecks);

@@ -36,6 +36,8 @@ final class PostgresParameters {
     // These two bound the replay after a power loss. See journal/recovery.md.
     parameters.put("max_wal_size", isSmall ? "512MB" : "1GB");
     parameters.put("checkpoint_completion_target", 0.5);
+    // Commits wait while a segment is created, so keep all that can be recycled.
+    parameters.put("min_wal_size", isSmall ? "80MB" : "1GB");
     parameters.put("checkpoint_timeout", "15min");
     // Otherwise a checkpoint flushes an import's pages at once. See journal/disk-stalls.md.
     parameters.put("backend_flush_after", "256kB");

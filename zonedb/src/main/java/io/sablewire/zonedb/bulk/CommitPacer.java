@@ -11,7 +11,12 @@ final class CommitPacer {
   private static final long MAX_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
   /** It includes the round trips, which depend on the deployment. */
-  private long minCommitNanos = Long.MAX_VALUE;
+  private volatile long minCommitNanos = Long.MAX_VALUE;
+
+  /** Any thread may call it. */
+  boolean hasFastCommits() {
+    return minCommitNanos < TOLERANCE_NANOS;
+  }
 
   /** Returns the delay that follows a commit of {@code commitNanos}. */
   Duration computeDelay(long commitNanos) {

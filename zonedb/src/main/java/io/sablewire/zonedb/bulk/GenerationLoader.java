@@ -93,6 +93,7 @@ public final class GenerationLoader {
   private final long generation;
   private final SegmentEncoder segment = new SegmentEncoder();
   private final CommitPacer pacer = new CommitPacer();
+  private @Nullable LoadRateLimiter rateLimiter;
   private RowBatch batch = new RowBatch();
   private @Nullable FutureTask<?> pendingWrite;
   private long rrsetCount;
@@ -168,6 +169,11 @@ public final class GenerationLoader {
     }
   }
 
+  /** Call it before the first name is added. */
+  public void setRateLimiter(LoadRateLimiter limiter) {
+    rateLimiter = limiter;
+  }
+
   public long getGeneration() {
     return generation;
   }
@@ -185,7 +191,7 @@ public final class GenerationLoader {
   public void addNames(NameList names) throws SQLException, InterruptedException {
     for (int i = 0; i < names.getNameCount(); i++) {
       // First, so that the last batch is never empty, and a retry can tell whether it is committed.
-      if (batch.getByteCount() >= BATCH_BYTES || batch.getRowCount() >= BATCH_ROW_COUNT) {
+      if (batch.getByteCount() >= getBatchBytes() || batch.getRowCount() >= BATCH_ROW_COUNT) {
         startWrite(false);
       }
       if (SegmentStore.isPacked(generation)) {
@@ -200,6 +206,13 @@ public final class GenerationLoader {
     rrsetCount += names.getRRsetCount();
     totals.rrsetCount += names.getRRsetCount();
     totals.recordCount += names.countRecords();
+  }
+
+  /** Beside edits a batch is smaller, unless round trips would then limit the load. */
+  private int getBatchBytes() {
+    return rateLimiter != null && rateLimiter.hasEdits() && pacer.hasFastCommits()
+        ? BATCH_BYTES / 2
+        : BATCH_BYTES;
   }
 
   /** Returns when every added name is committed and counted. */
@@ -260,6 +273,9 @@ public final class GenerationLoader {
 
   private void writeBatchWithRetries(RowBatch rows, @Nullable Totals counted)
       throws SQLException, InterruptedException {
+    if (rateLimiter != null) {
+      Thread.sleep(rateLimiter.reserveBytes(rows.getByteCount(), System.nanoTime()));
+    }
     long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     Backoff backoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
     for (boolean isRetry = false; ; isRetry = true) {
@@ -292,6 +308,9 @@ public final class GenerationLoader {
         new Pipeline()
             .addFence(shard, IntStream.of(partition))
             .addCommand(SHARE_GENERATION, generation);
+    if (rateLimiter != null) {
+      rateLimiter.addEditCheck(pipeline);
+    }
     boolean[] isLagging = {false};
     rows.addInsertions(StandbyPacer.addLagCheck(pipeline, () -> isLagging[0] = true), generation);
     if (counted != null) {

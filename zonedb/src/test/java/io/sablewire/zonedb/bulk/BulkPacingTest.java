@@ -2,6 +2,7 @@ package io.sablewire.zonedb.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.sql.Connection;
@@ -47,6 +48,30 @@ class BulkPacingTest {
         standby.execute("SELECT pg_wal_replay_resume()");
         assertThat(batch.get(1, TimeUnit.MINUTES)).isEqualTo(1);
       }
+    }
+  }
+
+  @Test
+  void spacesBatchesOnlyWhileTheShardHasEdits() throws Exception {
+    try (ZoneDatabase database = TestPostgres.openDatabase(1);
+        Connection loader = database.getShards().getFirst().getPrimaryConnection();
+        Connection writer = database.getShards().getFirst().getPrimaryConnection();
+        Statement statement = writer.createStatement()) {
+      LoadRateLimiter limiter = new LoadRateLimiter(1_000);
+      long nowNanos = System.nanoTime();
+      limiter.addEditCheck(new Pipeline()).execute(loader);
+      assertThat(limiter.reserveBytes(1_000, nowNanos)).isZero();
+      assertThat(limiter.reserveBytes(1_000, nowNanos)).isZero();
+
+      while (!limiter.hasEdits()) {
+        statement.execute("SET application_name = 'sablewire-write'");
+        limiter.addEditCheck(new Pipeline()).execute(loader);
+      }
+      assertThat(limiter.reserveBytes(500, nowNanos)).hasMillis(1_000);
+      assertThat(limiter.reserveBytes(500, nowNanos)).hasMillis(1_500);
+      long afterStallNanos = nowNanos + Duration.ofMinutes(1).toNanos();
+      assertThat(limiter.reserveBytes(500, afterStallNanos)).isZero();
+      assertThat(limiter.reserveBytes(500, afterStallNanos)).hasMillis(500);
     }
   }
 
