@@ -14,6 +14,8 @@ import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.core.store.DomainState;
 import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.core.store.Failure;
+import io.sablewire.core.store.StagedImage;
+import io.sablewire.core.store.ZoneState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -221,7 +223,8 @@ final class GroupBuild {
               && (state.version().number() == 0
                   || !row.version().equals(request.getCommittedVersion(state.version()))))) {
         setOutcome(i, new BuildOutcome.Lagging());
-      } else if (nameCount > limits.maxNames()) {
+      } else if (nameCount > limits.maxNames()
+          || (mode == BuildMode.SHARED && hasCommittedImage(state, row))) {
         setOutcome(i, new BuildOutcome.NeedsIsolation());
       } else if (plan.planZones(request)) {
         builds.put(i, new DomainBuild(request, state, row, plan));
@@ -241,6 +244,19 @@ final class GroupBuild {
                 : new BuildOutcome.Lagging());
       }
     }
+  }
+
+  /** Its switch reads all changes since the job began, and would then be isolated anyway. */
+  private static boolean hasCommittedImage(DomainState state, ZoneSnapshot.DomainRow row) {
+    for (ZoneState zone : state.zones()) {
+      StagedImage staging = zone.staging();
+      if (staging != null
+          && !staging.followsLiveGeneration()
+          && row.findZone(zone.zoneId()).filter(staging::isImageOf).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Failure describeFork(DomainState state) {
