@@ -26,7 +26,7 @@ public final class ImportOptions {
       description =
           "Compressed bytes per second that large imports store in a shard while it has edits."
               + " Default: ${DEFAULT-VALUE}.")
-  int loadRateMib = 24;
+  int loadRateMib = 26;
 
   @Option(
       names = "--spill-space-mib",

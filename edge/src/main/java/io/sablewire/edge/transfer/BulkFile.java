@@ -31,7 +31,7 @@ final class BulkFile implements DownloadTarget {
   /** On a disk with slow flushes, each one is larger, to reach 250 MB/s. */
   private static final int NANOS_PER_FLUSHED_BYTE = 4;
 
-  private static final long MAX_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MAX_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
   final Path path;
   final FileChannel channel;

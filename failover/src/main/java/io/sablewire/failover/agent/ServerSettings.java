@@ -76,6 +76,8 @@ record ServerSettings(AgentConfig config, Run run, ControlData control) {
     if (source != null) {
       // A restartpoint then follows each checkpoint promptly, which shortens a crash recovery.
       parameters.put("checkpoint_timeout", "30s");
+      // Spreads its scattered writes over most of that time (journal/import-beside-edits.md).
+      parameters.put("checkpoint_completion_target", "0.9");
       parameters.put(
           "primary_conninfo",
           "service=%s %s"

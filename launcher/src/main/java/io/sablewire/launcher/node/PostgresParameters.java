@@ -36,7 +36,10 @@ final class PostgresParameters {
     // These two bound the replay after a power loss. See journal/recovery.md.
     parameters.put("max_wal_size", isSmall ? "512MB" : "1GB");
     parameters.put("checkpoint_completion_target", 0.5);
-    // Commits wait while a segment is created, so keep all that can be recycled.
+    // Commits would wait while a new segment is filled with zeros. A flush of a sparse segment
+    // costs
+    // more, so keep all that can be recycled. See journal/import-beside-edits.md.
+    parameters.put("wal_init_zero", "off");
     parameters.put("min_wal_size", isSmall ? "80MB" : "1GB");
     parameters.put("checkpoint_timeout", "15min");
     // Otherwise a checkpoint flushes an import's pages at once. See journal/disk-stalls.md.

@@ -333,8 +333,12 @@ public final class GenerationLoader {
       // An earlier attempt committed and its reply was lost, perhaps before a standby had it.
       connection.confirmReads();
     }
+    Duration delay = pacer.computeDelay(System.nanoTime() - startNanos);
+    if (rateLimiter != null && delay.isPositive()) {
+      rateLimiter.recordSlowCommit(delay, System.nanoTime());
+    }
     // The connection is kept meanwhile, so that no other loader takes its turn.
-    Thread.sleep(pacer.computeDelay(System.nanoTime() - startNanos));
+    Thread.sleep(delay);
     if (isLagging[0]) {
       StandbyPacer.awaitStandbys(connection);
     }

@@ -21,11 +21,21 @@ public final class LoadRateLimiter {
       """
           .formatted(SessionProfile.SESSION_NAME_PREFIX);
 
+  /** A slow commit pauses all loaders for this multiple of its own loader's delay. */
+  private static final int PAUSE_FACTOR = 4;
+
+  /** Beyond {@link #MAX_PAUSE_BUDGET_NANOS}, pauses take at most a fifth of the time. */
+  private static final int ELAPSED_NANOS_PER_PAUSE_NANO = 5;
+
+  private static final long MAX_PAUSE_BUDGET_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final long bytesPerSecond;
   private volatile boolean hasEdits;
 
   // Guarded by this.
   private long nextStartNanos = System.nanoTime();
+  private long pauseBudgetNanos = MAX_PAUSE_BUDGET_NANOS;
+  private long budgetUpdateNanos = nextStartNanos;
 
   LoadRateLimiter(long bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
@@ -44,6 +54,22 @@ public final class LoadRateLimiter {
 
   boolean hasEdits() {
     return hasEdits;
+  }
+
+  /**
+   * Pauses all loads after a commit for which {@link CommitPacer} returned {@code delay}. That also
+   * slows a running checkpoint, whose writes keep pace with the WAL.
+   */
+  synchronized void recordSlowCommit(Duration delay, long nowNanos) {
+    long earnedNanos = (nowNanos - budgetUpdateNanos) / ELAPSED_NANOS_PER_PAUSE_NANO;
+    pauseBudgetNanos = Math.min(MAX_PAUSE_BUDGET_NANOS, pauseBudgetNanos + earnedNanos);
+    budgetUpdateNanos = nowNanos;
+    long backlogNanos = Math.max(0, nextStartNanos - nowNanos);
+    long pauseNanos = Math.min(pauseBudgetNanos, PAUSE_FACTOR * delay.toNanos() - backlogNanos);
+    if (pauseNanos > 0) {
+      pauseBudgetNanos -= pauseNanos;
+      nextStartNanos = nowNanos + backlogNanos + pauseNanos;
+    }
   }
 
   /** Returns how long a batch of {@code byteCount} must wait. */

@@ -72,6 +72,13 @@ class BulkPacingTest {
       long afterStallNanos = nowNanos + Duration.ofMinutes(1).toNanos();
       assertThat(limiter.reserveBytes(500, afterStallNanos)).isZero();
       assertThat(limiter.reserveBytes(500, afterStallNanos)).hasMillis(500);
+
+      long slowNanos = afterStallNanos + Duration.ofMinutes(1).toNanos();
+      limiter.recordSlowCommit(Duration.ofMillis(100), slowNanos);
+      limiter.recordSlowCommit(Duration.ofMillis(50), slowNanos);
+      assertThat(limiter.reserveBytes(0, slowNanos)).hasMillis(400);
+      limiter.recordSlowCommit(Duration.ofMinutes(1), slowNanos);
+      assertThat(limiter.reserveBytes(0, slowNanos)).as("the budget of pauses").hasSeconds(5);
     }
   }
 
