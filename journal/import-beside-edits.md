@@ -24,7 +24,7 @@ There is no single stall. No collector pause exceeded 51 ms, and none in an API 
 | A checkpoint in the load | C and D each had 3 to 4 s with flushes of 60 to 200 ms, at under 200 MB/s. Runs with 20,000 zones had none. Receivers waited in the block layer's write-back throttle | A slow commit pauses all loaders, and standbys spread a restartpoint over 0.9 of its interval instead of 0.5. Not measured alone |
 | Deleted WAL | A checkpoint deletes the difference between the WAL written during it and during the previous one. C discarded 850 MB within its stall, which we attribute to that | The agent keeps the oldest segments open, and closes 20 a second. In D, discards stayed below 150 MB/s then |
 | The image's flushes | Three nodes flushed 8 MiB each at a time; see the next table | 1 MiB, and a delay after a flush that was slower than the fastest. Distribution takes 9 to 14 s instead of 6 |
-| The old image's deletion | On a shared machine, 2 GB were discarded in a second, 3 s after the switch, and 51 neighbors' edits took over 40 ms | Truncated at 64 MiB/s, as is the spill file. B to E had no such episode |
+| The old image's deletion | On a shared machine, 2 GB were discarded in a second, 3 s after the switch, and 51 neighbors' edits took over 40 ms | Truncated at 64 MiB/s, as is the spill file. E, whose window covered it, had no such episode |
 | The giant's switch | PostgreSQL's log showed the same read of all changes since the job began twice: a shared build planned the switch, and then asked for isolation | It asks first. The giant's slowest edit there went from 345 and 399 ms to 242 |
 | The burst | For 0.5 to 1 s the median is 28 to 36 ms, with fast flushes. 25 to 70% of that second's changes exceed 40 ms | None. It is CPU time and batching in the write path |
 
