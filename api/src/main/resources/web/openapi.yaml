@@ -1207,8 +1207,12 @@ components:
     Build:
       type: object
       additionalProperties: false
-      required: [scope, reason, from_version, to_version, event_count, rows_read, keys_written, changed_at, built_at]
+      required: [scope, reason, from_version, to_version, event_count, rows_read, keys_written, changed_at, built_at, applied_at]
       properties:
+        applied_at:
+          type: [string, "null"]
+          format: date-time
+          description: When the root that answers applied the build's last batch; null for a build of an earlier release
         built_at:
           type: [string, "null"]
           format: date-time

@@ -22,7 +22,7 @@
  * @typedef {{zones: Zone[], next_cursor: string | null}} ZonePage
  * @typedef {{scope: string, reason: string, from_version: number, to_version: number,
  *   event_count: number, rows_read: number, keys_written: number,
- *   changed_at: string | null, built_at: string | null}} Build
+ *   changed_at: string | null, built_at: string | null, applied_at: string | null}} Build
  * @typedef {{import_id: string, zone_id: string, zone_name: string, phase: string,
  *   progress: number, created_at: string}} ImportJob
  * @typedef {Node | string} Content
@@ -33,9 +33,14 @@ const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 7000;
 const MAX_SAMPLE_AGE_MS = 10000;
 const MAX_ROWS = 50;
+const MAX_ZONES_OF_NAME = 10;
 
 /** The API did not accept the token as the operator's. */
 class AuthenticationError extends Error {}
+
+/** Counts the sign-outs, so that a reply to an earlier request is discarded. */
+let sessionNumber = 0;
+let hasFigures = false;
 
 /** @type {(id: string) => HTMLElement} */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -56,6 +61,29 @@ function createElement(tag, className, ...children) {
   element.append(...children);
   return element;
 }
+
+/**
+ * Replaces only the nodes that differ, which keeps the user's selection in the others.
+ * @type {(parent: Node, children: Node[]) => void}
+ */
+function updateChildren(parent, children) {
+  while (parent.childNodes.length > children.length) {
+    parent.lastChild?.remove();
+  }
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (current === undefined) {
+      parent.appendChild(child);
+    } else if (current.cloneNode().isEqualNode(child.cloneNode())) {
+      updateChildren(current, [...child.childNodes]);
+    } else {
+      current.replaceWith(child);
+    }
+  });
+}
+
+/** @type {(id: string, ...children: Node[]) => void} */
+const renderContent = (id, ...children) => updateChildren(getElement(id), children);
 
 /** @type {(text: string) => HTMLElement} */
 const createNote = (text) => createElement("p", "note", text);
@@ -104,9 +132,7 @@ function renderStages(stages) {
     stage.state === "unknown" ? "–" : formatSeconds(stage.waiting_ms),
     stage.detail,
   ]);
-  getElement("stages").replaceChildren(
-    createTable(["Stage", "State", "Longest wait", "Detail"], rows, ""),
-  );
+  renderContent("stages", createTable(["Stage", "State", "Longest wait", "Detail"], rows, ""));
   const stalls = stages
     .filter(({ state }) => state === "stalled")
     .map((stage) => {
@@ -130,7 +156,8 @@ function renderPropagation({ propagation, api_node, stages }) {
     p99: propagation.p99_ms,
     max: propagation.max_ms,
   };
-  getElement("propagation").replaceChildren(
+  renderContent(
+    "propagation",
     ...Object.entries(percentiles).map(([label, value]) => {
       const text = isStalled ? "stalled" : value === null ? "–" : `${formatNumber(value)} ms`;
       return createElement(
@@ -155,7 +182,8 @@ function renderBuildMix(counts) {
     formatNumber(count),
     createProgress(count / Math.max(1, totalCount)),
   ]);
-  getElement("build-mix").replaceChildren(
+  renderContent(
+    "build-mix",
     createTable(["Scope", "Builds", "Share"], rows, ""),
     createNote("Since the longest-running root edge node started."),
   );
@@ -170,7 +198,7 @@ function renderPartitions(partitions) {
     waiting_ms === null ? "" : formatSeconds(waiting_ms),
   ]);
   const headers = ["Partition", "Uncommitted events", "Builder", "Longest wait"];
-  getElement("partitions").replaceChildren(createTable(headers, rows, "Kafka does not answer."));
+  renderContent("partitions", createTable(headers, rows, "Kafka does not answer."));
 }
 
 /** @type {(edges: Edge[]) => void} */
@@ -188,7 +216,13 @@ function renderEdges(edges) {
     rows.push([
       createElement("span", "tree", prefix + edge.name),
       createState(
-        !edge.reachable ? "unreachable" : edge.drained ? "drained" : edge.serving ? "serving" : "starting",
+        !edge.reachable
+          ? "unreachable"
+          : edge.drained
+            ? "drained"
+            : edge.serving
+              ? "serving"
+              : "starting",
       ),
       edge.reachable ? `${formatNumber(edge.lag_ms)} ms` : "–",
       formatNumber(edge.position),
@@ -201,7 +235,8 @@ function renderEdges(edges) {
   for (const edge of [...(childrenByParent.get(null) ?? []), ...edges]) {
     addSubtree(edge, 0);
   }
-  getElement("edges").replaceChildren(
+  renderContent(
+    "edges",
     createTable(["Node", "State", "Lag", "Log position"], rows, "No edge node has reported."),
   );
 }
@@ -255,17 +290,20 @@ async function loadBuildTable(zoneId, title) {
   /** @type {{builds: Build[]}} */
   const { builds } = await fetchJson(`/v1/zones/${zoneId}/builds?limit=${MAX_ROWS}`);
   const counts = ["Events", "Rows read", "Keys written"];
-  const headers = ["Scope", "Reason", "Versions", ...counts, "Built", "After last change"];
-  const rows = builds.map((build) => [
-    build.scope,
-    build.reason,
-    `${build.from_version} → ${build.to_version}`,
-    ...[build.event_count, build.rows_read, build.keys_written].map(formatNumber),
-    build.built_at === null ? "–" : new Date(build.built_at).toLocaleString(),
-    build.built_at === null || build.changed_at === null
-      ? "–"
-      : `${formatNumber(Math.max(0, Date.parse(build.built_at) - Date.parse(build.changed_at)))} ms`,
-  ]);
+  const headers = ["Scope", "Reason", "Versions", ...counts, "Applied", "After last change"];
+  const rows = builds.map((build) => {
+    const time = build.applied_at ?? build.built_at;
+    return [
+      build.scope,
+      build.reason,
+      `${build.from_version} → ${build.to_version}`,
+      ...[build.event_count, build.rows_read, build.keys_written].map(formatNumber),
+      time === null ? "–" : new Date(time).toLocaleString(),
+      time === null || build.changed_at === null
+        ? "–"
+        : `${formatNumber(Math.max(0, Date.parse(time) - Date.parse(build.changed_at)))} ms`,
+    ];
+  });
   const table = createTable(headers, rows, "No retained build.");
   return createElement("div", "", createElement("h3", "", title), table);
 }
@@ -279,20 +317,38 @@ async function loadBuilds() {
   if (/^\d+$/.test(query)) {
     return [await loadBuildTable(query, `Zone ${query}`)];
   }
-  /** @type {ZonePage} */
-  const { zones } = await fetchJson(`/v1/zones?name=${encodeURIComponent(query)}&limit=10`);
-  const tables = zones.map(({ id, name, account, status }) =>
-    loadBuildTable(id, `${name} (account ${account}, ${status}, id ${id})`),
+  const zones = await listZonesOfName(query);
+  const tables = await Promise.all(
+    zones
+      .toSorted(
+        (first, second) => Number(second.status === "active") - Number(first.status === "active"),
+      )
+      .slice(0, MAX_ZONES_OF_NAME)
+      .map(({ id, name, account, status }) =>
+        loadBuildTable(id, `${name} (account ${account}, ${status}, id ${id})`),
+      ),
   );
-  return zones.length === 0 ? [createNote(`No zone is named ${query}.`)] : Promise.all(tables);
+  if (zones.length > tables.length) {
+    return [...tables, createNote(`${zones.length - tables.length} more zones have this name.`)];
+  }
+  return zones.length === 0 ? [createNote(`No zone is named ${query}.`)] : tables;
+}
+
+/** @type {(name: string, cursor?: string) => Promise<Zone[]>} */
+async function listZonesOfName(name, cursor) {
+  const parameters = new URLSearchParams({ name, ...(cursor && { cursor }) });
+  /** @type {ZonePage} */
+  const { zones, next_cursor } = await fetchJson(`/v1/zones?${parameters}`);
+  return next_cursor === null ? zones : [...zones, ...(await listZonesOfName(name, next_cursor))];
 }
 
 /** Shows a failure inside its own section. @type {(id: string, loader: () => Promise<HTMLElement[]>) => Promise<void>} */
 async function refreshSection(id, loader) {
   const fragment = location.hash;
+  const session = sessionNumber;
   const children = await loader().catch((error) => [createElement("p", "failed", error.message)]);
-  if (fragment === location.hash) {
-    getElement(id).replaceChildren(...children);
+  if (fragment === location.hash && session === sessionNumber) {
+    renderContent(id, ...children);
   }
 }
 
@@ -310,6 +366,8 @@ function showView(isSignedIn, errorText) {
 /** @type {(errorText: string) => void} */
 function signOut(errorText) {
   sessionStorage.removeItem(TOKEN_KEY);
+  sessionNumber++;
+  hasFigures = false;
   const figures = document.querySelectorAll("#update-time, #dashboard :is(div, dl, p)[id]");
   for (const element of figures) {
     element.replaceChildren();
@@ -319,12 +377,14 @@ function signOut(errorText) {
 
 /** @type {() => Promise<void>} */
 async function refreshCluster() {
+  const session = sessionNumber;
   try {
     /** @type {Cluster} */
     const cluster = await fetchJson("/v1/cluster");
-    if (sessionStorage.getItem(TOKEN_KEY) === null) {
+    if (session !== sessionNumber) {
       return;
     }
+    hasFigures = true;
     renderStages(cluster.stages);
     renderPropagation(cluster);
     renderBuildMix(cluster.builds_by_scope);
@@ -333,10 +393,15 @@ async function refreshCluster() {
     getElement("update-time").textContent = `Updated ${new Date().toLocaleTimeString()}`;
     showView(true, "");
   } catch (error) {
+    if (session !== sessionNumber) {
+      return;
+    }
     if (error instanceof AuthenticationError) {
       signOut(error.message);
-    } else {
+    } else if (hasFigures) {
       showView(true, `The figures are out of date. ${error}`);
+    } else {
+      signOut(`Cannot sign in, because the API node does not answer. ${error}`);
     }
   }
 }
@@ -378,7 +443,13 @@ getElement("zone-search").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = encodeURIComponent(getInput("zone-query").value.trim());
 });
-addEventListener("hashchange", () => refreshSection("builds", loadBuilds));
+addEventListener("hashchange", () => {
+  getInput("zone-query").value = decodeURIComponent(location.hash.slice(1));
+  renderContent("builds");
+  if (sessionStorage.getItem(TOKEN_KEY) !== null) {
+    refreshSection("builds", loadBuilds);
+  }
+});
 
 showView(sessionStorage.getItem(TOKEN_KEY) !== null, "");
 await Promise.all(REFRESHERS.map(refreshPeriodically));

@@ -209,6 +209,20 @@ public final class ClusterMonitor implements AutoCloseable {
     return transport;
   }
 
+  List<Site> listSitesAndSilentRoots() {
+    synchronized (lock) {
+      List<Site> sites = new ArrayList<>(listSites());
+      for (RootConnection root : roots) {
+        String address = root.address.toString();
+        if (root.sites.isEmpty()
+            && sites.stream().noneMatch(site -> site.getAddress().equals(address))) {
+          sites.add(Site.newBuilder().setName(address).setAddress(address).build());
+        }
+      }
+      return sites;
+    }
+  }
+
   /** Asks each root to forget a lost site, and throws if one does not confirm that. */
   void forgetSite(String name, Duration timeout) {
     ForgetSiteRequest request = ForgetSiteRequest.newBuilder().setName(name).build();

@@ -181,8 +181,9 @@ public final class StoreClient implements StoreReader, AutoCloseable {
     return decodeResult(getResult(reply)).states();
   }
 
-  /** A build, and the time of its last batch unless release 0.1.0 wrote that. */
-  public record TimedBuild(BuildRecord build, @Nullable Instant builtAt) {}
+  /** A build, and the times of its last batch on the builder and on one root, if recorded. */
+  public record TimedBuild(
+      BuildRecord build, @Nullable Instant builtAt, @Nullable Instant appliedAt) {}
 
   /** Lists a zone's retained builds, newest first. */
   public CompletableFuture<List<TimedBuild>> listBuilds(
@@ -200,9 +201,14 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   }
 
   private static TimedBuild decodeTimedBuild(Build build) {
-    long millis = build.getBuiltAtMillis();
     return new TimedBuild(
-        StoreCodec.decodeBuild(build), millis == 0 ? null : Instant.ofEpochMilli(millis));
+        StoreCodec.decodeBuild(build),
+        decodeTime(build.getBuiltAtMillis()),
+        decodeTime(build.getAppliedAtMillis()));
+  }
+
+  private static @Nullable Instant decodeTime(long epochMillis) {
+    return epochMillis == 0 ? null : Instant.ofEpochMilli(epochMillis);
   }
 
   /**
@@ -320,6 +326,11 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   /** Returns the last reported status of every known node, without I/O. */
   public List<Site> listSites() {
     return monitor.listSites();
+  }
+
+  /** Also lists each configured root that no report names, as unreachable and by its address. */
+  public List<Site> listSitesAndSilentRoots() {
+    return monitor.listSitesAndSilentRoots();
   }
 
   /** Returns whether {@code site} is one of the nodes that this client was created with. */

@@ -75,6 +75,16 @@ final class RetireSiteTest {
       await()
           .atMost(TestCluster.TIMEOUT)
           .until(() -> listServingSites(cluster).equals(List.of(1.0, 1.0)));
+
+      for (String node : List.of("edge-1", "edge-2", "api-1")) {
+        cluster.killNode(node);
+      }
+      cluster.startNode("edge-1");
+      cluster.startNode("api-1");
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(
+              () -> assertThat(listServingSites(cluster)).containsExactlyInAnyOrder(1.0, 0.0));
     }
   }
 

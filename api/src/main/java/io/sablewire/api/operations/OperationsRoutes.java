@@ -84,7 +84,7 @@ public final class OperationsRoutes implements RouteGroup {
         .callback(
             gauge ->
                 store
-                    .listSites()
+                    .listSitesAndSilentRoots()
                     .forEach(
                         site ->
                             gauge.call(ClusterMonitor.isAnswering(site) ? 1 : 0, site.getName())))
@@ -149,12 +149,16 @@ public final class OperationsRoutes implements RouteGroup {
   private ApiResponse getCluster(ApiRequest request) throws InterruptedException {
     request.requireOperator("read the cluster status");
     PartitionLagReader.LogState log = lagReader.getState();
-    List<Site> sites = store.listSites();
+    List<Site> sites = store.listSitesAndSilentRoots();
     return ApiResponse.ok(
         new ClusterBody(
             nodeName,
             StageStatus.assessStages(
-                database.getShards(), log, sites, sampler.getWaitingWrites().getUnsavedAge()),
+                database.getShards(),
+                log,
+                sites,
+                sampler.getWaitingWrites().getUnsavedAge(),
+                lagReader.getUnassignedAge()),
             sampler.getSummary(),
             countBuilds(sites),
             log.partitions(),

@@ -54,6 +54,8 @@ public final class PartitionLagReader {
   private long lastRequestNanos;
   private @Nullable LogState state;
   private long lastHealthyNanos;
+  private long lastAssignedNanos;
+  private long lastPollNanos;
 
   public PartitionLagReader(KafkaOptions kafka) {
     this.kafka = kafka;
@@ -66,6 +68,7 @@ public final class PartitionLagReader {
       isPolling = true;
       state = null;
       lastHealthyNanos = lastRequestNanos;
+      lastAssignedNanos = lastRequestNanos;
       notifyAll();
     }
     long deadline = lastHealthyNanos + 2 * READ_TIMEOUT.toNanos();
@@ -79,6 +82,11 @@ public final class PartitionLagReader {
     return state == null || age.compareTo(POLL_INTERVAL.plus(READ_TIMEOUT.multipliedBy(2))) > 0
         ? new LogState(null, "Kafka does not answer", age)
         : state;
+  }
+
+  /** Returns for how long the polls have found a partition without a builder. */
+  synchronized Duration getUnassignedAge() {
+    return Duration.ofNanos(Math.max(0, lastPollNanos - lastAssignedNanos));
   }
 
   /** Runs until the thread is interrupted. */
@@ -110,6 +118,11 @@ public final class PartitionLagReader {
     if (next.problem() == null) {
       lastHealthyNanos = System.nanoTime();
     }
+    if (next.partitions() == null
+        || next.partitions().stream().allMatch(partition -> partition.builder() != null)) {
+      lastAssignedNanos = System.nanoTime();
+    }
+    lastPollNanos = System.nanoTime();
     isPolling = System.nanoTime() - lastRequestNanos < POLL_DURATION.toNanos();
     notifyAll();
     return isPolling;

@@ -23,14 +23,18 @@ record StageStatus(String stage, String state, long waitingMs, String detail) {
 
   /** Returns the stages in the order in which a change passes them. */
   static List<StageStatus> assessStages(
-      List<Shard> shards, LogState log, List<Site> sites, Duration unsavedAge) {
+      List<Shard> shards,
+      LogState log,
+      List<Site> sites,
+      Duration unsavedAge,
+      Duration unassignedAge) {
     // A write is saved by the database and then the change log, and only the log knows its state.
     return List.of(
         assessDatabase(shards, log.problem() == null ? unsavedAge : Duration.ZERO),
         log.problem() == null
             ? create("change_log", Duration.ZERO, "")
             : create("change_log", Comparators.max(log.problemAge(), unsavedAge), log.problem()),
-        assessBuilders(log),
+        assessBuilders(log, unassignedAge),
         assessEdges(sites));
   }
 
@@ -48,7 +52,8 @@ record StageStatus(String stage, String state, long waitingMs, String detail) {
         "database", unsavedAge, "Writes wait for a lock, a disk or a synchronous standby");
   }
 
-  private static StageStatus assessBuilders(LogState log) {
+  /** An import waits for its builder without an event, so a missing builder is a stall too. */
+  private static StageStatus assessBuilders(LogState log, Duration unassignedAge) {
     List<PartitionLag> partitions = log.partitions();
     if (partitions == null) {
       return new StageStatus("builders", "unknown", 0, "The change log cannot be read");
@@ -60,10 +65,11 @@ record StageStatus(String stage, String state, long waitingMs, String detail) {
             .orElse(0);
     return create(
         "builders",
-        Duration.ofMillis(waitingMs),
-        "%d saved changes wait; %d partitions have no builder"
+        Comparators.max(Duration.ofMillis(waitingMs), unassignedAge),
+        // Events are no count of changes, since the outbox repeats them.
+        "Changes wait in %d partitions; %d partitions have no builder"
             .formatted(
-                partitions.stream().mapToLong(PartitionLag::lag).sum(),
+                partitions.stream().filter(partition -> partition.lag() > 0).count(),
                 partitions.stream().filter(partition -> partition.builder() == null).count()));
   }
 

@@ -40,7 +40,8 @@ public final class BuildRoutes implements RouteGroup {
   private record BuildBody(
       @JsonUnwrapped @JsonIgnoreProperties({"zone_id", "sequence"}) BuildRecord build,
       @Nullable String changedAt,
-      @Nullable String builtAt) {}
+      @Nullable String builtAt,
+      @Nullable String appliedAt) {}
 
   private record BuildsBody(List<BuildBody> builds) {}
 
@@ -113,7 +114,8 @@ public final class BuildRoutes implements RouteGroup {
                         new BuildBody(
                             timed.build(),
                             Objects.toString(times.get(timed.build().toVersion()), null),
-                            Objects.toString(timed.builtAt(), null)))
+                            Objects.toString(timed.builtAt(), null),
+                            Objects.toString(timed.appliedAt(), null)))
                 .toList()));
   }
 

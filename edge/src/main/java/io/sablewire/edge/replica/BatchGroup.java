@@ -199,7 +199,11 @@ final class BatchGroup {
         writes.addPut(
             replica.builds,
             ReplicaKeys.getBuildKey(build.zoneId(), build.sequence()),
-            StoreCodec.encodeBuild(build).setBuiltAtMillis(builtAtMillis).build().toByteArray());
+            StoreCodec.encodeBuild(build)
+                .setBuiltAtMillis(builtAtMillis)
+                .setAppliedAtMillis(System.currentTimeMillis())
+                .build()
+                .toByteArray());
       }
     }
   }

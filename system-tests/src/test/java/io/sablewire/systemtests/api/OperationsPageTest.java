@@ -23,8 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -186,9 +189,11 @@ class OperationsPageTest {
 
     cluster.stopNode("builder-1");
     try {
+      waitForText(
+          "stages", "builders stalled .* in \\d+ partitions; 16 partitions have no builder");
       operator.patchRRsets(zone, formatRRset("www.~", "A", "192.0.2.1")).expectStatus(200);
       waitForText("stall", "^Changes have waited at the builders for [\\d.]+ s.$");
-      waitForText("stages", "builders stalled .* [1-9]\\d* saved changes wait");
+      waitForText("stages", "builders stalled .* Changes wait in [1-9]\\d* partitions");
       waitForText("propagation", "p99\nstalled");
       Files.write(Path.of("target", "stall.png"), browser.getScreenshotAs(OutputType.BYTES));
     } finally {
@@ -209,6 +214,97 @@ class OperationsPageTest {
       }
       waitForText("stall", "^$");
     }
+  }
+
+  @Test
+  void staysSignedOutWhileTheApiNodeHangs() throws Exception {
+    submitText("token", operator.token());
+    waitForText("imports", "None");
+    List<Long> pids = new TestShard(cluster).listPids(List.of("api-1"));
+    countRequests();
+    Commands.sendSignal("STOP", pids);
+    try {
+      waitForScript("return openRequestCount >= 2");
+      browser.findElement(By.id("sign-out")).click();
+      submitText("token", operator.token());
+      waitForText("error", "Cannot sign in");
+    } finally {
+      Commands.sendSignal("CONT", pids);
+    }
+    waitForScript("return openRequestCount === 0");
+
+    assertThat(browser.findElement(By.id("sign-in")).isDisplayed()).isTrue();
+    assertThat(browser.findElement(By.id("imports")).getDomProperty("textContent")).isEmpty();
+  }
+
+  @Test
+  void usesTheActiveZoneOfANameAndKeepsTheSelection() {
+    for (int index = 0; index < 11; index++) {
+      operator.createZone("contested.test", "rival-" + index, "pending");
+    }
+    TestZone active = operator.createZone("contested.test", "holder", "active");
+    submitText("token", operator.token());
+    submitText("zone-query", "contested.test");
+    waitForText("builds", "(?s)^contested.test. \\(account holder, active.*2 more zones");
+
+    browser.executeScript("location.hash = arguments[0]", active.id());
+    waitForText("builds", "^Zone " + active.id());
+    assertThat(browser.findElement(By.id("zone-query")).getDomProperty("value"))
+        .isEqualTo(active.id());
+
+    browser.executeScript("getSelection().selectAllChildren(document.querySelector('#builds h3'))");
+    operator.patchRRsets(active, formatRRset("www.~", "A", "192.0.2.1")).expectStatus(200);
+    waitForText("builds", "edit_records");
+    assertThat(browser.executeScript("return getSelection().toString()"))
+        .isEqualTo("Zone " + active.id());
+  }
+
+  @Test
+  void timesABuildUntilARootHasAppliedIt() throws Exception {
+    TestZone zone = operator.createZone();
+    operator.waitUntilInSync(
+        zone, operator.patchRRsets(zone, formatRRset("www.~", "A", "192.0.2.1")).expectStatus(200));
+    List<Long> pids = new TestShard(cluster).listPids(List.of("log-1"));
+    CompletableFuture<?> edit;
+    Instant resumeTime;
+    Commands.sendSignal("STOP", pids);
+    try {
+      edit =
+          CompletableFuture.runAsync(
+              () -> operator.patchRRsets(zone, formatRRset("www.~", "A", "192.0.2.2")));
+      await().atMost(TestCluster.TIMEOUT).until(() -> operator.getVersion(zone) == 3);
+      Thread.sleep(1000);
+      resumeTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    } finally {
+      Commands.sendSignal("CONT", pids);
+    }
+    edit.join();
+
+    JsonNode build =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(
+                () -> operator.get(zone.getPath() + "/builds").body().at("/builds/0"),
+                newest -> newest.path("to_version").asLong() == 3);
+    assertThat(Instant.parse(build.get("applied_at").asText())).isAfterOrEqualTo(resumeTime);
+  }
+
+  private static void countRequests() {
+    browser.executeScript(
+        """
+        const send = fetch;
+        window.openRequestCount = 0;
+        window.fetch = (...parameters) => {
+          openRequestCount++;
+          return send(...parameters).finally(() => openRequestCount--);
+        };
+        """);
+  }
+
+  private static void waitForScript(String script) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> browser.executeScript(script), Boolean.TRUE::equals);
   }
 
   private static TestZone importLargeZone() {
