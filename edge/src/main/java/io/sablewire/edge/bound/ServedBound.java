@@ -215,8 +215,9 @@ public final class ServedBound {
 
   /** Returns whether enough witnesses hold the bound for a start after a reboot. */
   synchronized boolean isWitnessed() {
-    return listHeldBounds().stream().filter(held -> Objects.equals(held, bound)).count()
-        >= quorums.readCount();
+    return !witnesses.isEmpty()
+        && listHeldBounds().stream().filter(held -> Objects.equals(held, bound)).count()
+            >= quorums.readCount();
   }
 
   /** Explains why {@link #getBound} is null. */

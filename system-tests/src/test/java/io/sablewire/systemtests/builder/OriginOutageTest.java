@@ -91,6 +91,7 @@ final class OriginOutageTest {
     for (String name : List.of("edge-1", "edge-2", "edge-5")) {
       assertFirstAnswer(name, NEW_ADDRESS);
     }
+    assertThat(cluster.readMetric("sablewire_edge_witnessed", "edge-1")).isZero();
     for (String relay : RELAYS) {
       waitUntilAddress(relay, NEW_ADDRESS);
     }
