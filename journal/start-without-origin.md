@@ -61,3 +61,26 @@ A child that is ahead of such a parent leaves, because a search never probes des
 The first version called a relay rootless as soon as it lost its parent. Reading it again showed that a root's death under load would then dissolve whole subtrees, whose nodes get ahead through their backup feeds. It now takes 0.5 s.
 
 Two things in the data age were wrong for the new cases: an emptied node counted from its own start, although its parent's data was older, and the only alert read metrics of the API nodes, which are part of the origin.
+
+## Measured
+
+Two roots and seven relays with two children each, 50,000 zones and 19 MB, without TLS, on one machine of 32 cores under a load of 40 to 80. The origin was killed at 920 changes/s.
+Seconds from the start of the process until `dig` got an answer. A reboot is a kill and the deletion of the tmpfs file.
+
+| Case | Runs |
+| --- | --- |
+| Restart | 3.2, 3.5, 3.8 |
+| Reboot | 3.1, 3.5, 4.8 |
+| Reboot with an empty disk, by checkpoint | 4.6, 4.9, 5.2 |
+| All seven restart at once | 4.1 to 5.1 |
+| The roots are frozen instead of dead: restart; empty disk | 4.9, 4.9, 5.0; 8.7 |
+| A root without brokers: restart; empty disk | 5.4, 5.5; 8.8 |
+
+A relay waits 1 s for a barrier. Frozen roots cost a probe's timeout of 3 s instead, and a root waits as long for Kafka. The JVM's start is most of the rest.
+`verify` found no difference after the origin's return. Three `origin_loss` faults of the checker (seed 7, four relays, 14,307 saved writes, 128,424 DNS reads) had no violation.
+
+## Not built
+
+- A root could compare its bound with the log, like a client's head. On a machine that has not rebooted, that would end [the open case of a lost tail](bug-edge-9-unheld-tail-loss.md).
+- Witnesses for roots. A root's start would then depend on relays.
+- The file is trusted only because every run on that machine updates it. A run elsewhere, with another `--memory-directory` or token, or of an older release, leaves it too low.
