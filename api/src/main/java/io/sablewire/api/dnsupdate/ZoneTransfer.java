@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.core.compile.QuerySettings;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
@@ -37,6 +38,7 @@ final class ZoneTransfer {
   private final TransferEncoder encoder;
   private final Queue<CompletableFuture<Void>> pendingMessages = new ArrayDeque<>();
   private long remainingWaitNanos;
+  private boolean isPresigned;
 
   /** The client may fall behind the minimum rate by {@code gracePeriod} in total. */
   ZoneTransfer(DnsRequest request, Duration gracePeriod) {
@@ -53,6 +55,7 @@ final class ZoneTransfer {
 
   void sendZone(ZoneStream stream) {
     Zone zone = stream.getZone();
+    isPresigned = DnssecRules.isPresigned(zone.settings());
     int minTtl = getMinTtl(zone);
     RRset nameservers = ApexRecords.from(zone).nameservers();
     addSoa(zone);
@@ -60,7 +63,7 @@ final class ZoneTransfer {
     stream.forEachName(
         records -> {
           for (RRset rrset : records.rrsets()) {
-            encoder.addRRset(records.name(), rrset, Math.max(rrset.ttl(), minTtl));
+            addRRset(records.name(), rrset, Math.max(rrset.ttl(), minTtl));
           }
         });
     finishWithSoa(zone);
@@ -74,6 +77,7 @@ final class ZoneTransfer {
   /** Sends one condensed difference sequence (RFC 1995 section 5). */
   void sendDifference(Zone zone, ZoneDifference difference) {
     Zone earlier = difference.earlierZone();
+    isPresigned = DnssecRules.isPresigned(zone.settings());
     int minTtl = getMinTtl(zone);
     RRsetChange nameservers =
         new RRsetChange(
@@ -100,12 +104,20 @@ final class ZoneTransfer {
     int ttl = Math.max(before.ttl(), minTtl);
     RRset after = change.after();
     if (after == null || Math.max(after.ttl(), minTtl) != ttl) {
-      encoder.addRRset(change.name(), before, ttl);
+      addRRset(change.name(), before, ttl);
       return;
     }
     Set<Bytes> removed = Sets.difference(Set.copyOf(before.rdata()), Set.copyOf(after.rdata()));
     if (!removed.isEmpty()) {
-      encoder.addRRset(change.name(), new RRset(before.type(), ttl, removed), ttl);
+      addRRset(change.name(), new RRset(before.type(), ttl, removed), ttl);
+    }
+  }
+
+  private void addRRset(NameKey owner, RRset rrset, int ttl) {
+    if (isPresigned && rrset.type() == Type.RRSIG) {
+      DnssecRules.splitSignatures(rrset).forEach(part -> encoder.addRRset(owner, part, part.ttl()));
+    } else {
+      encoder.addRRset(owner, rrset, ttl);
     }
   }
 

@@ -1,12 +1,17 @@
 package io.sablewire.api.write;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.sablewire.api.write.WriteRequest.ApplyIxfr;
 import io.sablewire.core.compile.ApexSettings;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DnssecRules;
+import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.zonedb.history.ChangeDetails;
@@ -52,7 +57,22 @@ final class ApplyIxfrOperation extends WriteOperation<ApplyIxfr> {
           types.addAll(results.copyRRsets(zone, name).keySet());
         });
     ZoneSettings settings = zone.settings().applyPatch(request.settings());
-    if (!ApexSettings.from(settings).equals(ApexSettings.from(zone.settings()))) {
+    SortedMap<Integer, RRset> apex = edited.get(zone.domain());
+    boolean wasPresigned = DnssecRules.isPresigned(settings);
+    boolean switchesSigning =
+        apex != null
+            && wasPresigned
+                != DnssecRules.checkSignedApex(
+                    new NameRecords(NameKey.APEX, List.copyOf(apex.values())));
+    if (switchesSigning) {
+      settings =
+          settings.applyPatch(
+              JsonNodeFactory.instance
+                  .objectNode()
+                  .put(Setting.PRESIGNED.toString(), wasPresigned ? null : Boolean.TRUE));
+    }
+    if (switchesSigning
+        || !ApexSettings.from(settings).equals(ApexSettings.from(zone.settings()))) {
       // The scope of an NS edit at the apex has every key that the apex settings reach.
       edited.computeIfAbsent(zone.domain(), name -> results.copyRRsets(zone, name));
       types.add(Type.NS);

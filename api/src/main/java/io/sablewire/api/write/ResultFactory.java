@@ -11,11 +11,13 @@ import io.sablewire.core.dnssec.ForeignKeys;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.Change.Kind;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.DomainVersion;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.SecondarySettings;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
@@ -121,11 +123,17 @@ record ResultFactory(WorkingSet rows) {
         (name, rrsets) -> {
           NameKey key = domain.relativize(name);
           names.add(new NameRecords(key, List.copyOf(rrsets.values())));
-          names
-              .getLast()
-              .validateEdit(
-                  domain,
-                  () -> new NameRecords(key, List.copyOf(copyRRsets(row.zone(), name).values())));
+          if (SecondarySettings.isSecondary(row.zone().settings())
+              || DnssecRules.isPresigned(row.zone().settings())) {
+            // Only a transfer passes the policies of these zones, and it may bring signatures.
+            names.getLast().validate(domain);
+          } else {
+            names
+                .getLast()
+                .validateEdit(
+                    domain,
+                    () -> new NameRecords(key, List.copyOf(copyRRsets(row.zone(), name).values())));
+          }
           ForeignKeys.checkEdit(
               row.zone(), names.getLast(), () -> copyRRsets(row.zone(), name).get(Type.DNSKEY));
           if (types.contains(RecordTypes.ALIAS)

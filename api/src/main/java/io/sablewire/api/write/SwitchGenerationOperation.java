@@ -68,6 +68,9 @@ final class SwitchGenerationOperation extends WriteOperation<SwitchGeneration> {
     ResultFactory results = new ResultFactory(rows);
     ZoneRow live = results.getZone(request.target());
     JobCommit.checkJob(rows, live.zone().id(), request.job());
+    if (!keepsEdits()) {
+      PresignedPolicy.checkEditable(live.zone());
+    }
     JobCommit.LastRound round = JobCommit.computeLastRound(rows, live.zone(), request);
     lastRound = round;
     ZoneRow row =
@@ -75,7 +78,11 @@ final class SwitchGenerationOperation extends WriteOperation<SwitchGeneration> {
             ? live.withGeneration(request.generation(), request.rrsetCount())
             : live;
     WriteResult result =
-        results.updateZone(row, Kind.IMPORT, row.zone().status(), round.settings());
+        results.updateZone(
+            row,
+            Kind.IMPORT,
+            row.zone().status(),
+            PresignedPolicy.resolveImportPatch(live.zone(), round));
     Change change = result.change();
     return new WriteResult(
         new Change(

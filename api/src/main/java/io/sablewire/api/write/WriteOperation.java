@@ -140,6 +140,7 @@ abstract class WriteOperation<R extends WriteRequest> {
   final WriteResult validateWrite(WorkingSet rows, QuotaCheck quotas) {
     WriteResult result = computeResult(rows);
     SecondaryPolicy.checkResult(request, rows, result);
+    PresignedPolicy.checkResult(request, rows, result);
     TokenScope scope = request.guard().credential().getScope();
     if (scope.limitsRRsets()) {
       checkResultScope(scope, rows, result);

@@ -8,6 +8,7 @@ import io.sablewire.api.history.RevertPlan;
 import io.sablewire.api.http.ApiException;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
@@ -69,6 +70,11 @@ public final class GenerationCopier {
         plan.advanceBase(Long.MAX_VALUE);
       }
       for (NameRecords name : undoChanges(chunk, plan.getChanges().getRange(from, to))) {
+        if (name.name().isApex() && DnssecRules.checkSignedApex(name)) {
+          throw new ApiException(
+              409,
+              "The zone was signed elsewhere at that version, and a revert restores no SOA and NS: roll its import back, or import the signed file");
+        }
         compareName(name);
         loader.addName(name);
       }

@@ -3,8 +3,10 @@ package io.sablewire.api.zonefile;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.ZoneSettings;
@@ -39,6 +41,10 @@ final class ImportReport {
   private final List<SkippedRecord> skipped = new ArrayList<>();
   private final ObjectNode settings = JsonNodeFactory.instance.objectNode();
   private volatile boolean isCloudflareFile;
+  private volatile boolean isTransfer;
+  private volatile boolean hasAlias;
+  private boolean hasSoaSignature;
+  private volatile long firstSignatureLine = Long.MAX_VALUE;
   private long warningCount;
   private long generatedRecordCount;
   private long firstOutOfZoneLine = Long.MAX_VALUE;
@@ -61,6 +67,8 @@ final class ImportReport {
     copy.skipped.addAll(skipped);
     copy.settings.setAll(settings.deepCopy());
     copy.isCloudflareFile = isCloudflareFile;
+    copy.isTransfer = isTransfer;
+    copy.firstSignatureLine = firstSignatureLine;
     copy.warningCount = warningCount;
     return copy;
   }
@@ -68,6 +76,65 @@ final class ImportReport {
   /** Returns whether the RRset is a setting or belongs in the parent zone, and is not stored. */
   static boolean isUnstored(NameKey name, int type) {
     return name.isApex() && (type == Type.SOA || type == Type.NS || type == Type.DS);
+  }
+
+  /** A primary may be in the middle of signing its zone, so its records are stored as they are. */
+  void markTransfer() {
+    isTransfer = true;
+  }
+
+  /** Returns whether the zone's own signatures are stored. Otherwise they are a lossy input. */
+  boolean keepsSignatures() {
+    return importsApex && !allowsLossy;
+  }
+
+  /** Notes a signature of the zone in a file. */
+  void addSignatureLine(long line, boolean coversSoa) {
+    if (coversSoa || line < firstSignatureLine) {
+      synchronized (this) {
+        hasSoaSignature |= coversSoa;
+        firstSignatureLine = Math.min(firstSignatureLine, line);
+      }
+    }
+  }
+
+  /** Returns whether a sorted file has signatures of the zone. */
+  boolean isSignedFile() {
+    return firstSignatureLine != Long.MAX_VALUE;
+  }
+
+  /** Makes the zone presigned if the stored records of its {@code apex} say so. */
+  synchronized void addSignedApex(NameRecords apex) {
+    if (!keepsSignatures() || !DnssecRules.checkSignedApex(apex)) {
+      return;
+    }
+    if (!isTransfer
+        && (!settings.has(Setting.SOA_SERIAL.toString())
+            || !settings.has(Setting.NAMESERVERS.toString())
+            || apex.listRdata(Type.DNSKEY).isEmpty()
+            || (apex.listRdata(Type.NSEC).isEmpty()
+                && DnssecRules.findNsec3Parameters(apex) == null))) {
+      throw createPartlySignedError();
+    }
+    settings.put(Setting.PRESIGNED.toString(), true);
+  }
+
+  private ZoneFileException createPartlySignedError() {
+    return new ZoneFileException(
+        firstSignatureLine,
+        "the zone has signatures, but its apex lacks one of SOA, NS, DNSKEY, an RRSIG of the SOA, and NSEC or NSEC3PARAM. Sign it again, or import it unsigned with ?allow_lossy=true (--allow-lossy)");
+  }
+
+  void markAlias() {
+    hasAlias = true;
+  }
+
+  /** Refuses records that would stop the transfers to the secondaries in {@code zoneSettings}. */
+  void checkNotifyTargets(ZoneSettings zoneSettings) {
+    if (hasAlias && !zoneSettings.getValue(Setting.NOTIFY_TARGETS, Setting.Input.NONE).isEmpty()) {
+      throw new InvalidInputException(
+          "The file has an ALIAS, but the zone has notify_targets, and a zone with an ALIAS cannot be transferred");
+    }
   }
 
   void markCloudflareFile() {
@@ -108,8 +175,11 @@ final class ImportReport {
         () -> "%s is outside the zone %s and was ignored".formatted(owner, domain));
   }
 
-  /** Refuses another zone's file, which would otherwise delete every record of this zone. */
+  /** Refuses another zone's file, which would delete every record, and a partly signed one. */
   synchronized void checkZoneMatches(long inZoneRecordCount) {
+    if (isSignedFile() && !hasSoaSignature) {
+      throw createPartlySignedError();
+    }
     if (inZoneRecordCount == 0 && firstOutOfZoneLine != Long.MAX_VALUE) {
       throw new ZoneFileException(
           firstOutOfZoneLine, "this record and all others are outside the zone " + domain);

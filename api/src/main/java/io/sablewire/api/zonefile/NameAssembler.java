@@ -113,7 +113,9 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
         rdataBytes += rrset.encodedRdata().length();
       }
     }
-    removeSignerOutput(name, rrsets);
+    if (!report.keepsSignatures()) {
+      removeSignerOutput(name, rrsets);
+    }
     if (name.isApex() && report.isCloudflareFile()) {
       convertApexCname(rrsets);
     }
@@ -123,7 +125,17 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
       lastLine = requireNonNull(apexLinesByTypeAndRdata.get(violation.type(), violation.rdata()));
     }
     result.validate(domain);
+    if (!result.listRdata(RecordTypes.ALIAS).isEmpty()) {
+      if (report.isSignedFile()) {
+        throw new InvalidInputException(
+            "A zone that is signed elsewhere cannot have an ALIAS, whose addresses would have no signature");
+      }
+      report.markAlias();
+    }
     if (name.isApex()) {
+      report.addSignedApex(result);
+    }
+    if (name.isApex() && !report.isSignedFile()) {
       reportUnpublishedKeys(result.listRdata(Type.DNSKEY));
     }
     return result;
@@ -209,9 +221,9 @@ final class NameAssembler extends AbstractIterator<NameRecords> {
         rdataBytes += rdata.length();
         lastLine = Math.max(lastLine, record.getLine());
       }
-      if (record.getTtl() != first.getTtl()) {
-        // RFC 2181 section 5.2.
-        ttl = Math.min(ttl, record.getTtl());
+      // RFC 2181 section 5.2. A presigned zone serves each RRSIG with the TTL of what it covers.
+      ttl = Math.min(ttl, record.getTtl());
+      if (record.getTtl() != first.getTtl() && !(type == Type.RRSIG && report.isSignedFile())) {
         report.addWarning(
             WarningCause.DIFFERENT_TTLS,
             record.getLine(),

@@ -139,9 +139,7 @@ final class RangeLoader {
           new NameAssembler(
               source.domain(),
               source.spillFile().mergeRuns(range),
-              counter != null
-                  ? report
-                  : new ImportReport(source.domain(), false, /* allowsLossy= */ true));
+              counter != null ? report : report.copy());
       GenerationLoader loader = null;
       Bytes loadStart = range.from();
       for (NameList names = new NameList(64, 4096); assembler.readNames(names); ) {

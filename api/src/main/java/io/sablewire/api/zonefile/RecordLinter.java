@@ -105,12 +105,8 @@ final class RecordLinter {
     if (type == Type.RRSIG
         && isStored
         && DnssecRules.isZoneSignature(domain, domain.relativize(owner), type, entry.rdata())) {
-      report.addWarning(
-          WarningCause.SIGNED_ZONE,
-          line,
-          () ->
-              DnssecRules.SIGNED_ZONE_REASON
-                  + ". Without its RRSIG, NSEC and NSEC3 records the zone is unsigned, so its parent must have no DS record");
+      checkSignature(
+          line, owner.equals(domain) && DnssecRules.readCoveredType(entry.rdata()) == Type.SOA);
     }
     String error = RdataCodec.findPortabilityError(type, entry.rdata());
     if (error != null) {
@@ -132,6 +128,19 @@ final class RecordLinter {
     if (isStringList || endsWithText(type)) {
       checkUnquotedText(entry, isStored);
     }
+  }
+
+  private void checkSignature(long line, boolean coversSoa) {
+    if (report.keepsSignatures()) {
+      report.addSignatureLine(line, coversSoa);
+      return;
+    }
+    report.addWarning(
+        WarningCause.SIGNED_ZONE,
+        line,
+        () ->
+            DnssecRules.SIGNED_ZONE_REASON
+                + ". Without its RRSIG, NSEC and NSEC3 records the zone is unsigned, so its parent must have no DS record");
   }
 
   /**

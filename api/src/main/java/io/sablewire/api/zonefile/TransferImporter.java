@@ -6,7 +6,6 @@ import io.sablewire.api.http.ApiException;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
@@ -101,6 +100,7 @@ public final class TransferImporter {
               slot,
               (report, spillFile) -> {
                 report.addSettings(settings);
+                report.markTransfer();
                 sortRecords(target, domain, spool, spillFile);
                 spool.close();
               }));
@@ -184,10 +184,6 @@ public final class TransferImporter {
         }
         NameKey name = domain.relativize(owner);
         Bytes rdata = record.readRdata();
-        if (DnssecRules.isZoneSignature(domain, name, type, rdata)) {
-          throw new InvalidInputException(
-              "The primary signs the zone, and " + DnssecRules.SIGNED_ZONE_REASON);
-        }
         hasApexNs |= type == Type.NS && name.isApex();
         run.addRecord(
             ByteBuffer.wrap(name.bytes().array()),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.sablewire.core.compile.ApexSettings;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.zonedb.transfer.ZoneStream;
@@ -22,6 +23,7 @@ final class ZoneExporter {
     DnsName domain = stream.getZone().domain();
     ApexSettings apex = ApexSettings.from(stream.getZone().settings());
     Bytes soa = ApexSettings.withSerial(apex.soa().rdata().getFirst(), stream.getZone().serial());
+    boolean isPresigned = DnssecRules.isPresigned(stream.getZone().settings());
     StringBuilder text = new StringBuilder("$ORIGIN ").append(domain).append('\n');
     appendRRset(text, domain.toString(), new RRset(Type.SOA, apex.soa().ttl(), List.of(soa)));
     appendRRset(text, domain.toString(), apex.nameservers());
@@ -32,7 +34,13 @@ final class ZoneExporter {
             text.setLength(0);
           }
           String owner = domain.resolve(records.name()).toString();
-          records.rrsets().forEach(rrset -> appendRRset(text, owner, rrset));
+          for (RRset rrset : records.rrsets()) {
+            if (isPresigned) {
+              DnssecRules.splitSignatures(rrset).forEach(part -> appendRRset(text, owner, part));
+            } else {
+              appendRRset(text, owner, rrset);
+            }
+          }
         });
     output.accept(text.toString().getBytes(US_ASCII));
   }

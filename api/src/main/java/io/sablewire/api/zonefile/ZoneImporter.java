@@ -191,10 +191,11 @@ final class ZoneImporter implements AutoCloseable {
 
     ImportResult runDryRun() throws IOException, SQLException, InterruptedException {
       ImportResult result = compareWithLiveZone();
+      ObjectNode settings = report.getSettings();
+      // As the commit of an unsigned file would, this ends the rules of a presigned zone.
+      settings.putIfAbsent(Setting.PRESIGNED.toString(), settings.nullNode());
       writer
-          .submit(
-              new WriteRequest.DryRun(
-                  new WriteRequest.UpdateZone(target, null, report.getSettings())))
+          .submit(new WriteRequest.DryRun(new WriteRequest.UpdateZone(target, null, settings)))
           .join();
       return result;
     }
@@ -366,6 +367,7 @@ final class ZoneImporter implements AutoCloseable {
               createQuota(source).andThen(comparedCount::add),
               createTarget(job, isPacked, differences));
       RangeLoader.Counts counts = load.compareNames();
+      loadReport.checkNotifyTargets(settings);
       if (counts.rrsets().needsConfirmation() && !request.mode().allowsMassDeletion()) {
         throw createMassDeletionError(domain, counts.rrsets());
       }

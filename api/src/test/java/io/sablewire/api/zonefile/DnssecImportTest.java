@@ -27,7 +27,23 @@ class DnssecImportTest {
   @Test
   void refusesSignedZoneAtItsFirstSignature() {
     assertThatThrownBy(() -> ParsedZone.parse(SIGNED_ZONE))
-        .hasMessageStartingWith("Zone file line 4: signed zones are not supported");
+        .hasMessageStartingWith("Zone file line 4: signed zones are valid only whole");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''                                                       | its apex lacks
+          @ RRSIG SOA 13 2 60 2 1 1 @ AAAA~@ NS a                  | its apex lacks
+          @ RRSIG SOA 13 2 60 2 1 1 @ AAAA~@ SOA a b 1 2 3 4 5     | its apex lacks
+          @ RRSIG SOA 13 2 60 2 1 1 @ AAAA~@ NSEC3PARAM 1 0 151 -  | iterations=151
+          """)
+  void refusesPartlySignedZoneWithItsApex(String added, String expectedReason) {
+    String text = SIGNED_ZONE.replace("PARAM 1 0", "PARAM 1 1") + added.replace('~', '\n');
+    assertThatThrownBy(() -> ParsedZone.parse("example.com", text.getBytes(UTF_8), 4096, true))
+        .hasMessageContaining(expectedReason);
   }
 
   @Test

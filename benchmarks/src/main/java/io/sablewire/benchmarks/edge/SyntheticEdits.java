@@ -42,7 +42,14 @@ final class SyntheticEdits {
   /** The SOA has the root as both names, and 0 in all fields. */
   private static final Bytes METADATA =
       new ZoneMetadata(
-              ZoneTraits.NONE, false, false, 0, SeededZone.TTL_SECONDS, 0, Bytes.wrap(new byte[22]))
+              ZoneTraits.NONE,
+              false,
+              false,
+              false,
+              0,
+              SeededZone.TTL_SECONDS,
+              0,
+              Bytes.wrap(new byte[22]))
           .encode();
 
   /** A batch, and the first name that it creates. */

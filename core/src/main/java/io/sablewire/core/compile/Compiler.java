@@ -57,6 +57,7 @@ public final class Compiler {
             traits,
             query.flattenCnames(),
             query.isExpired(),
+            query.isPresigned(),
             query.minTtl(),
             apex.negativeTtl(),
             keys == null ? ZoneMetadata.UNSIGNED : ApexKeys.computeFingerprint(keys),

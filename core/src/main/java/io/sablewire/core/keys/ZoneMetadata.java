@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
  * keyFingerprint} if the zone is signed, then {@code soaRdata}.
  *
  * @param isExpired whether the zone is a secondary without current data
+ * @param isPresigned whether the zone stores its own signatures and denial records
  * @param negativeTtl the TTL of the SOA in a negative answer (RFC 2308 section 3)
  * @param keyFingerprint identifies the signing keys in the apex key, or is {@link #UNSIGNED}
  * @param soaRdata the apex SOA with serial 0, so that a negative answer need not read the apex
@@ -17,6 +18,7 @@ public record ZoneMetadata(
     ZoneTraits traits,
     boolean flattenCnames,
     boolean isExpired,
+    boolean isPresigned,
     int minTtl,
     int negativeTtl,
     long keyFingerprint,
@@ -30,6 +32,7 @@ public record ZoneMetadata(
   private static final int FLATTEN = 8;
   private static final int SIGNED = 16;
   private static final int EXPIRED = 32;
+  private static final int PRESIGNED = 64;
 
   public boolean isSigned() {
     return keyFingerprint != UNSIGNED;
@@ -42,6 +45,7 @@ public record ZoneMetadata(
             | (traits.hasDname() ? DNAME : 0)
             | (flattenCnames ? FLATTEN : 0)
             | (isExpired ? EXPIRED : 0)
+            | (isPresigned ? PRESIGNED : 0)
             | (isSigned() ? SIGNED : 0);
     ByteBuffer buffer =
         ByteBuffer.allocate(HEADER_BYTES + (isSigned() ? Long.BYTES : 0) + soaRdata.length())
@@ -63,6 +67,7 @@ public record ZoneMetadata(
         traits,
         (flags & FLATTEN) != 0,
         (flags & EXPIRED) != 0,
+        (flags & PRESIGNED) != 0,
         buffer.getInt(),
         buffer.getInt(),
         (flags & SIGNED) != 0 ? buffer.getLong() : UNSIGNED,

@@ -1,6 +1,8 @@
 package io.sablewire.core.model;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -11,14 +13,17 @@ import org.xbill.DNS.Name;
 import org.xbill.DNS.Type;
 import org.xbill.DNS.WireParseException;
 
-/**
- * The rules for DNSSEC records that clients write. Edge nodes add no stored signature or denial
- * record to an answer, so validating resolvers would reject a zone that its owner has signed.
- */
+/** The rules for DNSSEC records that clients write, and for zones that are signed elsewhere. */
 public final class DnssecRules {
   public static final String SIGNED_ZONE_REASON =
-      "signed zones are not supported: answers would lack their signatures, and validating resolvers would reject them";
+      "signed zones are valid only whole, with their own SOA and NS: import the file with ?apex=import (--apex)";
 
+  /** BIND's limit. Validators treat a zone with more as unsigned or as bogus (RFC 9276). */
+  private static final int MAX_NSEC3_ITERATION_COUNT = 150;
+
+  private static final int NSEC3_SHA1 = 1;
+  private static final int HASHED_OWNER_KEY_BYTES = 33;
+  private static final int RRSIG_ORIGINAL_TTL_OFFSET = 4;
   private static final int RRSIG_SIGNER_OFFSET = 18;
   private static final int DS_ALGORITHM_OFFSET = 2;
   private static final int KEY_ALGORITHM_OFFSET = 3;
@@ -35,6 +40,63 @@ public final class DnssecRules {
   public record Violation(int type, Bytes rdata, String reason) {}
 
   private DnssecRules() {}
+
+  /** Returns whether edge nodes add the zone's stored signatures and proofs to its answers. */
+  public static boolean isPresigned(ZoneSettings settings) {
+    return settings.hasValue(Setting.PRESIGNED)
+        && settings.getValue(Setting.PRESIGNED, Setting.Input.QUERY).booleanValue();
+  }
+
+  /** Returns whether {@code apex} makes its zone presigned, and refuses one that is too costly. */
+  public static boolean checkSignedApex(NameRecords apex) {
+    boolean isSigned =
+        apex.listRdata(Type.RRSIG).stream().anyMatch(rdata -> readCoveredType(rdata) == Type.SOA);
+    Bytes parameters = findNsec3Parameters(apex);
+    if (isSigned
+        && parameters != null
+        && readIterationCount(parameters) > MAX_NSEC3_ITERATION_COUNT) {
+      throw new InvalidInputException(
+          "The NSEC3PARAM record has iterations=%d, and the limit is %d; RFC 9276 asks for 0"
+              .formatted(readIterationCount(parameters), MAX_NSEC3_ITERATION_COUNT));
+    }
+    return isSigned;
+  }
+
+  /** Returns the NSEC3PARAM RDATA of the chain to serve, or null if that is the NSEC chain. */
+  public static @Nullable Bytes findNsec3Parameters(NameRecords apex) {
+    // RFC 5155 section 4.1.2: a record with flags is ignored.
+    return apex.listRdata(Type.NSEC3PARAM).stream()
+        .filter(rdata -> rdata.array()[0] == NSEC3_SHA1 && rdata.array()[1] == 0)
+        .findFirst()
+        .orElse(null);
+  }
+
+  public static int readIterationCount(Bytes nsec3Parameters) {
+    return ByteBuffer.wrap(nsec3Parameters.array()).getChar(2);
+  }
+
+  public static int readCoveredType(Bytes rrsig) {
+    return ByteBuffer.wrap(rrsig.array()).getChar(0);
+  }
+
+  /** A name's RRSIG records share one stored TTL. Gives each that of the RRset that it covers. */
+  public static List<RRset> splitSignatures(RRset rrset) {
+    if (rrset.type() != Type.RRSIG) {
+      return List.of(rrset);
+    }
+    return Lists.transform(
+        rrset.rdata(),
+        rdata ->
+            new RRset(
+                Type.RRSIG,
+                Math.max(0, ByteBuffer.wrap(rdata.array()).getInt(RRSIG_ORIGINAL_TTL_OFFSET)),
+                List.of(rdata)));
+  }
+
+  /** Returns whether the key of {@code name} is as long as that of a SHA-1 hash in base32hex. */
+  public static boolean mayBeHashedOwner(NameKey name) {
+    return name.bytes().length() == HASHED_OWNER_KEY_BYTES;
+  }
 
   /** Returns whether the record is an RRSIG that the zone {@code domain} has made. */
   public static boolean isZoneSignature(DnsName domain, NameKey name, int type, Bytes rdata) {

@@ -108,6 +108,12 @@ public record NameKey(Bytes bytes) implements Comparable<NameKey> {
     return new NameKey(bytes.slice(0, findLabelStart(bytes.length())));
   }
 
+  /** Returns the ancestor directly below the apex, or this name if it has at most one label. */
+  public NameKey getTopAncestor() {
+    int end = com.google.common.primitives.Bytes.indexOf(bytes.array(), (byte) 0) + 1;
+    return end == bytes.length() ? this : new NameKey(bytes.slice(0, end));
+  }
+
   /** Returns the name that is {@code relative} below this one. */
   public NameKey resolve(NameKey relative) {
     return new NameKey(bytes.concat(relative.bytes));

@@ -38,7 +38,9 @@ public enum Setting {
   /** Present once a transfer has replaced the records. */
   TRANSFER_LOADED(Input.NONE, Format.BOOLEAN, "false"),
   /** Queries get SERVFAIL: the zone has expired, or is new and awaits its first transfer. */
-  TRANSFER_EXPIRED(Input.QUERY, Format.BOOLEAN, "false");
+  TRANSFER_EXPIRED(Input.QUERY, Format.BOOLEAN, "false"),
+  /** Hidden. The import or transfer that brought the zone's own signatures has set it. */
+  PRESIGNED(Input.QUERY, Format.BOOLEAN, "false");
 
   public static final int MAX_NAMESERVERS = 32;
   public static final int MAX_ADDRESSES = 16;
@@ -94,7 +96,7 @@ public enum Setting {
 
   public boolean isPublic() {
     return switch (this) {
-      case DNSSEC_KEYS, TRANSFER_PRIMARIES, TRANSFER_LOADED, TRANSFER_EXPIRED -> false;
+      case DNSSEC_KEYS, TRANSFER_PRIMARIES, TRANSFER_LOADED, TRANSFER_EXPIRED, PRESIGNED -> false;
       default -> true;
     };
   }

@@ -4,7 +4,8 @@ package io.sablewire.core.model;
  * A zone that is not deleted. Its records are the rows of {@code generation}.
  *
  * @param serial its SOA serial, which changes to other zones of the domain do not move. A secondary
- *     zone has its primary's, whatever number a write or a restore has computed.
+ *     zone has its primary's, and a presigned one the signed serial, whatever number a write or a
+ *     restore has computed.
  */
 public record Zone(
     long id,
@@ -15,7 +16,7 @@ public record Zone(
     long serial) {
   public Zone {
     serial =
-        SecondarySettings.isTransferred(settings)
+        SecondarySettings.isTransferred(settings) || DnssecRules.isPresigned(settings)
             ? settings.getValue(Setting.SOA_SERIAL, Setting.Input.NONE).longValue()
             : Serials.wrapNumber(serial);
   }

@@ -79,7 +79,10 @@ final class Oracle {
 
     ByteArrayDataOutput metadata = ByteStreams.newDataOutput();
     metadata.writeByte(
-        flags | (keySet == null ? 0 : 16) | (getSetting(zone, "transfer_expired", false) ? 32 : 0));
+        flags
+            | (keySet == null ? 0 : 16)
+            | (getSetting(zone, "transfer_expired", false) ? 32 : 0)
+            | (getSetting(zone, "presigned", false) ? 64 : 0));
     metadata.writeInt(getSetting(zone, "min_ttl", 0));
     metadata.writeInt(Math.min(soaTtl, minimum));
     metadata.write(fingerprint);

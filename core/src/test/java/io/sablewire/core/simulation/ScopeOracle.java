@@ -74,7 +74,8 @@ final class ScopeOracle {
           "transfer_primaries",
           "transfer_loaded" ->
           ScopeKind.NAMES;
-      case "min_ttl", "flatten_cnames", "transfer_expired" -> ScopeKind.NAMES_AND_METADATA;
+      case "min_ttl", "flatten_cnames", "transfer_expired", "presigned" ->
+          ScopeKind.NAMES_AND_METADATA;
       case HistoryGenerator.UNKNOWN_SETTING -> ScopeKind.FULL;
       default -> ScopeKind.APEX_AND_METADATA;
     };

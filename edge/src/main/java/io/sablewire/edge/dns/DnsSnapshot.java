@@ -2,6 +2,7 @@ package io.sablewire.edge.dns;
 
 import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.store.DomainState;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,13 @@ public interface DnsSnapshot extends AutoCloseable {
    * keys.
    */
   byte @Nullable [] findLowerBound(byte[] prefix);
+
+  /**
+   * Returns a name of the zone before {@code name}, which is not the apex, such that no name
+   * between them has records. The result itself may have none. Returns null if finding out would be
+   * slow.
+   */
+  @Nullable NameKey findPreviousName(long zoneId, NameKey name);
 
   /**
    * Returns the SOA serial of the zone that a domain serves, or 0 if it has no state.

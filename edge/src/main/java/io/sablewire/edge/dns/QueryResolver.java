@@ -8,6 +8,7 @@ import io.sablewire.core.keys.DomainValue;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
@@ -88,10 +89,10 @@ final class QueryResolver {
     long zoneId = owner.value().zoneId();
     try (DnsSnapshot pinned = snapshot.openPinnedView(zoneId)) {
       ZoneReader zone = new ZoneReader(pinned == null ? snapshot : pinned, owner.domain(), zoneId);
-      if (zone.isIncomplete() || zone.getMetadata().isExpired()) {
+      if (zone.isIncomplete()) {
         return Response.createError(Rcode.SERVFAIL);
       }
-      if (signer == null || !zone.getMetadata().isSigned()) {
+      if (signer == null || !(zone.getMetadata().isSigned() || zone.getMetadata().isPresigned())) {
         return new QueryResolver(snapshot, zone, name, question.type(), false, aliasResolver)
             .followAliases();
       }
@@ -157,7 +158,7 @@ final class QueryResolver {
   /** Adds the records for {@code name} and returns its target if it is an alias. */
   private byte @Nullable [] answerName(WireName name) {
     ZoneReader.Match match = zone.matchName(zone.getDomain().relativize(name.name()), queryType);
-    if (isSigned && queryType == Type.DS && isImplicitCut(name.name(), match)) {
+    if (signsOnline() && queryType == Type.DS && isImplicitCut(name.name(), match)) {
       addNegativeAnswer(name, Rcode.NOERROR, List.of(Type.NS));
       return null;
     }
@@ -165,7 +166,7 @@ final class QueryResolver {
       case ZoneReader.Records records -> {
         RRset alias = findRRset(records.rrsets(), RecordTypes.ALIAS);
         List<RRset> rrsets =
-            isSigned || alias != null
+            signsOnline() || alias != null
                 ? records.rrsets().stream().filter(rrset -> !isHidden(rrset.type())).toList()
                 : records.rrsets();
         RRset requested = selectRRset(rrsets);
@@ -174,7 +175,7 @@ final class QueryResolver {
           addAnswer(name, requested);
         } else if (alias != null) {
           addAliasAnswer(name, alias, rrsets);
-        } else if (cname != null && !(isSigned && isReplacedBySigner(queryType))) {
+        } else if (cname != null && !(signsOnline() && isReplacedBySigner(queryType))) {
           addRRset(Section.ANSWER, name.wire(), cname, true);
           return cname.rdata().getFirst().array();
         } else {
@@ -206,8 +207,12 @@ final class QueryResolver {
         && snapshot.getValue(EdgeKeys.getDomainKey(name).array()) != null;
   }
 
+  private boolean signsOnline() {
+    return isSigned && !zone.getMetadata().isPresigned();
+  }
+
   private boolean isHidden(int type) {
-    return type == RecordTypes.ALIAS || (isSigned && isReplacedBySigner(type));
+    return type == RecordTypes.ALIAS || (signsOnline() && isReplacedBySigner(type));
   }
 
   /** Answers a query for which a name with {@code alias} has none of its {@code otherRRsets}. */
@@ -257,9 +262,15 @@ final class QueryResolver {
 
   /** ANY gets one RRset, which limits amplification (RFC 8482 section 4.1). */
   private @Nullable RRset selectRRset(List<RRset> rrsets) {
-    return queryType == Type.ANY && !rrsets.isEmpty()
-        ? rrsets.getFirst()
-        : findRRset(rrsets, queryType);
+    if (queryType != Type.ANY || rrsets.isEmpty()) {
+      return findRRset(rrsets, queryType);
+    }
+    return rrsets.stream()
+        .filter(
+            rrset ->
+                !(zone.getMetadata().isPresigned() && DnssecRules.isSignerOutput(rrset.type())))
+        .findFirst()
+        .orElse(rrsets.getLast());
   }
 
   private void addAnswer(WireName name, RRset rrset) {

@@ -14,6 +14,7 @@ import org.xbill.DNS.Type;
  */
 final class ResponseSigner {
   private final RRsetSigner signer;
+  private final ChainSearch.Hints chainHints = new ChainSearch.Hints();
   private volatile boolean isProviderLoaded;
 
   ResponseSigner(RRsetSigner signer) {
@@ -26,6 +27,11 @@ final class ResponseSigner {
    */
   void signResponse(
       Query query, Response response, ZoneReader zone, boolean mayBlock, boolean isOverloaded) {
+    if (zone.getMetadata().isPresigned()) {
+      response.isSigned = true;
+      new StoredProofs(zone, chainHints, mayBlock).completeResponse(response);
+      return;
+    }
     if (!isProviderLoaded) {
       if (!mayBlock) {
         throw new SlowReadException();

@@ -6,6 +6,7 @@ import io.sablewire.core.keys.NameValue;
 import io.sablewire.core.keys.ZoneMetadata;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.ZoneTraits;
@@ -102,6 +103,9 @@ final class ZoneReader {
 
   Match matchName(NameKey name, int queryType) {
     ZoneTraits traits = metadata.traits();
+    if (isHashedOwner(name.getTopAncestor()) && findOccludingAncestor(name) == null) {
+      return matchWildcard(name.getTopAncestor(), queryType);
+    }
     if (traits.hasDelegation() || traits.hasDname()) {
       Match occlusion = findOccludingAncestor(name);
       if (occlusion != null) {
@@ -113,6 +117,46 @@ final class ZoneReader {
       return matchRRsets(name, rrsets, queryType);
     }
     return traits.hasWildcard() ? matchWildcard(name, queryType) : new Absent();
+  }
+
+  /** The owner of an NSEC3 record does not exist for queries (RFC 5155 section 7.2.8). */
+  boolean isHashedOwner(NameKey name) {
+    if (!metadata.isPresigned() || !DnssecRules.mayBeHashedOwner(name)) {
+      return false;
+    }
+    List<RRset> rrsets = readRRsets(name);
+    return findRRset(rrsets, Type.NSEC3) != null
+        && rrsets.stream().allMatch(rrset -> DnssecRules.isSignerOutput(rrset.type()));
+  }
+
+  /** Returns {@code name} if it exists, and otherwise its closest ancestor that does. */
+  NameKey findClosestEncloser(NameKey name) {
+    if (isHashedOwner(name.getTopAncestor())) {
+      return NameKey.APEX;
+    }
+    if (name.isApex() || !readRRsets(name).isEmpty() || nameExists(name)) {
+      return name;
+    }
+    NameKey encloser = findAncestors(name).deepest();
+    while (!encloser.isApex() && !nameExists(encloser)) {
+      encloser = encloser.getParent();
+    }
+    return encloser;
+  }
+
+  /** Returns the zone cut or DNAME owner that occludes {@code name}, or else {@code name}. */
+  NameKey findVisibleAncestor(NameKey name) {
+    boolean mayBeOccluded = metadata.traits().hasDelegation() || metadata.traits().hasDname();
+    return switch (mayBeOccluded ? findOccludingAncestor(name) : null) {
+      case Delegation delegation -> delegation.owner();
+      case Redirection redirection -> redirection.owner();
+      case null, default -> name;
+    };
+  }
+
+  /** See {@link DnsSnapshot#findPreviousName}. */
+  @Nullable NameKey findPreviousName(NameKey name) {
+    return snapshot.findPreviousName(zoneId, name);
   }
 
   /** Returns the zone cut or DNAME that is closest to the apex and strictly above {@code name}. */

@@ -205,6 +205,11 @@ record QueryCache(
     }
 
     @Override
+    public @Nullable NameKey findPreviousName(long zoneId, NameKey name) {
+      return snapshot.findPreviousName(zoneId, name);
+    }
+
+    @Override
     public DomainState readDomainState(DnsName domain) {
       return snapshot.readDomainState(domain);
     }

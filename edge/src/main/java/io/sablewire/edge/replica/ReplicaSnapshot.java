@@ -203,7 +203,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
       Part part = findFirstPart(new KeyRange(from, range.to()));
       first =
           part.image() == null
-              ? seekKey(part.keys(), limit, iterator -> iterator.seek(part.keys().from().array()))
+              ? seekKey(part.keys(), limit, null)
               : ImageScan.seekFirstKey(this, part.image(), part.keys(), limit);
       from = part.keys().to();
     }
@@ -212,9 +212,17 @@ public final class ReplicaSnapshot implements DnsSnapshot {
 
   /** The seek is incomplete if {@code range} reaches an image. */
   SeekResult seekLastKey(KeyRange range, long limit) {
-    return images.findFirstImage(range) == null
-        ? seekKey(range, limit, RocksIterator::seekToLast)
-        : new SeekResult(false, null);
+    if (images.findFirstImage(range) != null) {
+      return new SeekResult(false, null);
+    }
+    try (Slice start = new Slice(range.from().array())) {
+      return seekKey(range, limit, start);
+    }
+  }
+
+  @Override
+  public @Nullable NameKey findPreviousName(long zoneId, NameKey name) {
+    return PreviousKeySeek.findPreviousName(this, zoneId, name);
   }
 
   /** Returns the longest start of {@code range} that is in one image, or in none. */
@@ -230,14 +238,21 @@ public final class ReplicaSnapshot implements DnsSnapshot {
         : new Part(new KeyRange(range.from(), image.keys().from()), null);
   }
 
-  private SeekResult seekKey(KeyRange range, long limit, Consumer<RocksIterator> seek) {
+  /** Seeks the first key or, given the start of {@code range} as {@code lowerBound}, the last. */
+  private SeekResult seekKey(KeyRange range, long limit, @Nullable Slice lowerBound) {
     if (!range.contains(range.from())) {
       return new SeekResult(true, null);
     }
     try (Slice end = new Slice(range.to().array());
         ReadOptions options = createRangeOptions(end).setMaxSkippableInternalKeys(limit);
-        RocksIterator iterator = replica.database.newIterator(options)) {
-      seek.accept(iterator);
+        RocksIterator iterator =
+            replica.database.newIterator(
+                lowerBound == null ? options : options.setIterateLowerBound(lowerBound))) {
+      if (lowerBound == null) {
+        iterator.seek(range.from().array());
+      } else {
+        iterator.seekToLast();
+      }
       iterator.status();
       Bytes key = iterator.isValid() ? Bytes.wrap(iterator.key()) : null;
       return new SeekResult(true, key != null && range.contains(key) ? key : null);

@@ -35,6 +35,7 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   boolean isReady = true;
   boolean hasSlowReads;
   boolean isLowerBoundExact = true;
+  boolean canSeekBackward = true;
   int getCount;
   int seekCount;
   int openSnapshotCount;
@@ -143,6 +144,14 @@ final class MemoryDnsStore implements DnsStore, DnsSnapshot {
   @Override
   public byte[] findLowerBound(byte[] prefix) {
     return isLowerBoundExact ? findFirstKey(prefix) : prefix;
+  }
+
+  @Override
+  public NameKey findPreviousName(long zoneId, NameKey name) {
+    seekCount++;
+    return canSeekBackward
+        ? EdgeKeys.decodeName(keys.lowerKey(EdgeKeys.getNameKey(zoneId, name)))
+        : null;
   }
 
   private byte[] findFirstKey(byte[] prefix) {

@@ -59,7 +59,8 @@ public record ModelZone(NavigableMap<NameKey, NameRecords> names) {
     Bytes soaRdata = Bytes.wrap(new byte[22]);
     keys.put(
         EdgeKeys.getMetadataKey(zoneId),
-        new ZoneMetadata(traits, false, false, 0, 60, ZoneMetadata.UNSIGNED, soaRdata).encode());
+        new ZoneMetadata(traits, false, false, false, 0, 60, ZoneMetadata.UNSIGNED, soaRdata)
+            .encode());
     return keys;
   }
 

@@ -78,6 +78,27 @@ public final class ImageReader implements AutoCloseable {
     }
   }
 
+  /** Returns the last name before {@code nameKey}, or null if there is none. */
+  public byte @Nullable [] findPreviousKey(byte[] nameKey) {
+    BlockDecoder decoder = DECODER.get();
+    BlockAddress address = root;
+    byte[] previous = null;
+    // An index entry has the last name of its block, so only one block of each level is read.
+    for (int depth = levelCount - 1; ; depth--) {
+      decoder.loadBlock(mapping, address);
+      boolean hasLaterEntry = false;
+      while (!hasLaterEntry && decoder.advanceEntry()) {
+        byte[] key = decoder.copyKey();
+        hasLaterEntry = Arrays.compareUnsigned(key, nameKey) >= 0;
+        previous = hasLaterEntry ? previous : key;
+      }
+      if (!hasLaterEntry || depth == 0) {
+        return previous;
+      }
+      address = decoder.getChildAddress();
+    }
+  }
+
   /** Returns a cursor at the first name at or after {@code from}. */
   public Cursor openCursor(byte[] from) {
     return new Cursor(from);

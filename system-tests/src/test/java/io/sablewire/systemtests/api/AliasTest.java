@@ -3,6 +3,7 @@ package io.sablewire.systemtests.api;
 import static io.sablewire.systemtests.api.RawClient.formatRRset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -234,6 +235,18 @@ class AliasTest {
     assertThat(operator.listRRsets(zone)).containsExactly("www.~ 300 CNAME cdn.example.");
   }
 
+  /** Names before the first difference are assembled a second time. */
+  @Test
+  void importsACloudflareExportAgainWithALateDifference() throws IOException {
+    TestZone zone = operator.createZone();
+    String export =
+        ";; Domain: %s.\n;; Exported: 2020\n$TTL 1\n@ CNAME cdn.example.\n$GENERATE 1-3000 h$ A 192.0.2.1\n"
+            .formatted(zone.name());
+    importText(zone, export);
+    assertThat(importText(zone, export + "z A 192.0.2.2\n").at("/rrsets/added").asInt()).isOne();
+    assertThat(operator.listRRsets(zone)).startsWith("~ 300 ALIAS cdn.example.");
+  }
+
   @Test
   void neverCrossesTheWire() throws Exception {
     TestZone zone = operator.createZone();
@@ -269,6 +282,8 @@ class AliasTest {
     operator
         .patchRRsets(notifying, formatRRset("~", "ALIAS", "www.~"))
         .expectProblem(422, "notify_targets");
+    assertThatThrownBy(() -> importText(notifying, "@ 60 ALIAS www\n"))
+        .hasMessageContaining("notify_targets");
   }
 
   private JsonNode sendJson(String method, String path, Map<String, String> body) {

@@ -205,7 +205,7 @@ class SecondaryZoneTest {
               "does not begin with an SOA", List.of("b 60 A 192.0.2.2", end),
               "Record 4: Invalid CNAME", List.of(start, "b 60 CNAME a", end),
               "no NS record", List.of(end, "b 60 A 192.0.2.2", end),
-              "signs the zone", List.of(start, signature, end));
+              "iterations=151", List.of(start, signature, "@ 0 NSEC3PARAM 1 0 151 -", end));
       messagesByError.forEach(
           (error, messages) -> {
             primary.serveTransfer(11, messages.toArray(String[]::new));

@@ -125,8 +125,12 @@ final class Validators implements AutoCloseable {
 
   /** Asserts that both validators accept the answer or the denial as secure. */
   void assertSecure(String name, int type) throws IOException, InterruptedException {
+    assertSecure(name, type, Rcode.NOERROR);
+  }
+
+  void assertSecure(String name, int type, int rcode) throws IOException, InterruptedException {
     Message reply = queryUnbound(name, type);
-    assertThat(reply.getRcode() == Rcode.NOERROR && reply.getHeader().getFlag(Flags.AD))
+    assertThat(reply.getRcode() == rcode && reply.getHeader().getFlag(Flags.AD))
         .as("%s%n%s", reply, readLog())
         .isTrue();
     assertThat(runDelv(name, type))
