@@ -23,6 +23,10 @@ Edge keys hold no account, and adding one would change the metadata key of every
 with 512 zones whose targets time out would hold every slot for 5 s at a time. Half of the slots are now reserved for zones whose last lookup was quick, so each such zone can take one only once.
 In `LookupQueueTest`, another zone's lookup then starts at once beside 2,000 zones that time out. Entries are per zone too: a shared one would wait in the queue of whoever asked first.
 
+On a `--small` cluster on a busy machine, in one run: while one zone got 10,000 queries/s for 30,000 targets that never answered, 1,000 first queries of another zone's
+cold targets all got NOERROR, in 2 ms on average and 12 ms at most. At 20,000 queries/s the edge process used 14 µs of CPU for a stored A record, 24 µs for a hosted target and 25 µs
+for an external one, with the refreshes of 1,000 targets with TTL 5.
+
 ## What counts as a failure
 
 NXDOMAIN replaces the last good answer, as in RFC 8767: a deleted load balancer's address soon belongs to somebody else.

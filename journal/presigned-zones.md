@@ -19,13 +19,16 @@ the members that it passed are remembered, so the next query continues from ther
 
 Mean store reads of 2,000 random searches, from `ChainSearchTest`, cold ones included:
 
-| NSEC3 records | Other names | Reads |
-| --- | --- | --- |
-| 3,000 | None | 4 |
-| 3,000 | 3,000 random | 5 |
-| 3,000 | 50,000 random | 10 |
-| 300 | 50,000 random | 8 |
-| 3,000 | 50,000 with the prefix of the target | 8 |
+| NSEC3 records | Other names | Remembered members read after 4 steps | Read first (chosen) |
+| --- | --- | --- | --- |
+| 3,000 | None | 4 | 4 |
+| 3,000 | 3,000 random | 5 | 5 |
+| 3,000 | 50,000 random | 10 | 6 |
+| 300 | 50,000 random | 8 | 2 |
+| 3,000 | 50,000 with the prefix of the target | 8 | 2 |
+
+In an image of 500,000 random delegations, 1,000 of them signed, an NXDOMAIN cost the edge process 330 to 340 µs of CPU before that change and 210 to 220 µs after it.
+Those are two runs each of dnsperf at 3,000 queries/s, on a busy machine, so only rough. The rest was not profiled.
 
 ## A setting, not a trait
 

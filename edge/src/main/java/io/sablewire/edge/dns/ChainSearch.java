@@ -91,6 +91,16 @@ final class ChainSearch {
 
   /** Returns the member that matches or covers {@code target}, or null if the chain is broken. */
   @Nullable NameKey findMember(Chain chain, NameKey target) {
+    NameKey hint = hints.findMember(zone.getZoneId(), target, chain.getEnd());
+    if (hint != null) {
+      NameKey next = chain.findNext(hint);
+      if (next == null) {
+        hints.removeMember(zone.getZoneId(), hint);
+        hint = null;
+      } else if (isInInterval(target, hint, next)) {
+        return hint;
+      }
+    }
     NameKey backward = target;
     for (int index = 0; backward != null && index < BACKWARD_ONLY_STEP_COUNT; index++) {
       countSteps(1);
@@ -99,7 +109,7 @@ final class ChainSearch {
       }
       backward = stepBackward(chain, backward, target);
     }
-    for (NameKey forward = findEarlierMember(chain, target); ; ) {
+    for (NameKey forward = findEarlierMember(chain, target, hint); ; ) {
       countSteps(1);
       NameKey next = chain.findNext(forward);
       if (next == null) {
@@ -130,18 +140,10 @@ final class ChainSearch {
   }
 
   /** Returns the closest of a hint, the origin, and the member before a prefix of the target. */
-  private NameKey findEarlierMember(Chain chain, NameKey target) {
+  private NameKey findEarlierMember(Chain chain, NameKey target, @Nullable NameKey hint) {
     NameKey closest = chain.getOrigin();
-    NameKey hint = hints.findMember(zone.getZoneId(), target, chain.getEnd());
     if (hint != null && !hint.equals(closest) && isInInterval(hint, closest, target)) {
-      NameKey next = chain.findNext(hint);
-      if (next == null) {
-        hints.removeMember(zone.getZoneId(), hint);
-      } else if (isInInterval(target, hint, next)) {
-        return hint;
-      } else {
-        closest = hint;
-      }
+      closest = hint;
     }
     // Names that crowd together share a prefix, so a seek to before that prefix passes them all.
     for (Bytes prefix = target.bytes(); prefix.length() > 0; ) {
