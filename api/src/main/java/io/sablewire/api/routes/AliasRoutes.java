@@ -1,18 +1,23 @@
 package io.sablewire.api.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.hash.Hashing;
 import io.sablewire.api.http.ApiRequest;
 import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.store.AliasClient;
 import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.AliasRpc.TargetStatus;
 import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.query.ZoneRow;
 import io.sablewire.zonedb.query.ZoneView;
 import io.vertx.core.http.HttpMethod;
 import java.sql.SQLException;
@@ -50,17 +55,28 @@ public record AliasRoutes(ZoneQueries zones, AliasClient edges) implements Route
     List<DnsName> targets =
         rrsets.stream().map(found -> DnsName.fromRdata(found.rrset().rdata().getFirst())).toList();
     List<TargetStatus> statuses =
-        targets.isEmpty() ? List.of() : edges.resolveTargets(request.getZoneId(), targets);
+        targets.isEmpty() ? List.of() : edges.resolveTargets(getShareId(listed.row()), targets);
     List<AliasBody> aliases = new ArrayList<>();
     for (int index = 0; index < targets.size(); index++) {
       aliases.add(
           new AliasBody(
-              listed.domain().resolve(rrsets.get(index).name()).toString(),
+              listed.getDomain().resolve(rrsets.get(index).name()).toString(),
               targets.get(index).toString(),
               formatAnswer(Type.A, statuses.get(2 * index)),
               formatAnswer(Type.AAAA, statuses.get(2 * index + 1))));
     }
     return ApiResponse.ok(new PageBody(aliases, listed.formatNextCursor()));
+  }
+
+  /**
+   * Edge nodes share lookups and cache space by zone id. A customer can create pending zones at
+   * will, so an account's zones that are not active have one negative id.
+   */
+  private static long getShareId(ZoneRow row) {
+    return row.zone().status() == ZoneStatus.ACTIVE
+        ? row.zone().id()
+        : Hashing.farmHashFingerprint64().hashString(row.account(), UTF_8).asLong()
+            | Long.MIN_VALUE;
   }
 
   private static AnswerBody formatAnswer(int type, TargetStatus status) {

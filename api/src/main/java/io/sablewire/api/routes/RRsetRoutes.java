@@ -15,6 +15,7 @@ import io.sablewire.core.model.RRset;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.zonedb.query.ZoneQueries;
+import io.sablewire.zonedb.query.ZoneRow;
 import io.sablewire.zonedb.query.ZoneView;
 import io.vertx.core.http.HttpMethod;
 import java.sql.SQLException;
@@ -31,7 +32,11 @@ public final class RRsetRoutes implements RouteGroup {
 
   private record PageBody(List<RRsetBody> rrsets, long version, @Nullable String nextCursor) {}
 
-  record VersionedPage(DnsName domain, long version, ZoneView.Page page) {
+  record VersionedPage(ZoneRow row, long version, ZoneView.Page page) {
+    DnsName getDomain() {
+      return row.zone().domain();
+    }
+
     @Nullable String formatNextCursor() {
       ZoneView.Cursor next = page.next();
       return next == null ? null : next.type() + "-" + next.nameKey().toHex();
@@ -64,7 +69,7 @@ public final class RRsetRoutes implements RouteGroup {
     return ApiResponse.ok(
         new PageBody(
             listed.page().rrsets().stream()
-                .map(found -> formatRRset(listed.domain().resolve(found.name()), found.rrset()))
+                .map(found -> formatRRset(listed.getDomain().resolve(found.name()), found.rrset()))
                 .toList(),
             listed.version(),
             listed.formatNextCursor()));
@@ -74,7 +79,8 @@ public final class RRsetRoutes implements RouteGroup {
   static VersionedPage readPage(
       ZoneQueries zones, ApiRequest request, @Nullable Integer type, int limit)
       throws SQLException {
-    DnsName domain = ZoneAccess.readZone(zones, request).zone().domain();
+    ZoneRow row = ZoneAccess.readZone(zones, request);
+    DnsName domain = row.zone().domain();
     NameKey name =
         request.getQueryParameter("name", text -> domain.relativize(DnsName.parse(text)));
     ZoneView.Cursor cursor =
@@ -84,7 +90,7 @@ public final class RRsetRoutes implements RouteGroup {
       ZoneView view =
           ZoneView.findZone(snapshot, domain, request.getZoneId())
               .orElseThrow(() -> ZoneAccess.createNotFoundError(request));
-      return new VersionedPage(domain, view.version(), view.readPage(name, type, cursor, limit));
+      return new VersionedPage(row, view.version(), view.readPage(name, type, cursor, limit));
     }
   }
 

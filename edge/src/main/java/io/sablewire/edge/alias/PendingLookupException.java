@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 public final class PendingLookupException extends RuntimeException {
   private final transient CompletableFuture<?> waitEnd;
 
-  PendingLookupException(CompletableFuture<?> waitEnd) {
+  public PendingLookupException(CompletableFuture<?> waitEnd) {
     super("The query waits for the lookup of an ALIAS target", null, false, false);
     this.waitEnd = waitEnd;
   }

@@ -21,6 +21,7 @@ import org.xbill.DNS.SOARecord;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.SimpleResolver;
 import org.xbill.DNS.Type;
+import org.xbill.DNS.WireParseException;
 
 /** Looks targets up at the operator's recursive resolvers, and sends to no other server. */
 final class ResolverClient implements TargetCache.Lookup {
@@ -32,6 +33,7 @@ final class ResolverClient implements TargetCache.Lookup {
   private static final int MAX_TTL = 3600;
   private static final int MAX_NEGATIVE_TTL = 60;
   private static final int NEGATIVE_TTL_WITHOUT_SOA = 5;
+  private static final String MALFORMED_REPLY_ERROR = "The resolver's answer is malformed";
 
   private final List<HostAndPort> addresses;
 
@@ -52,6 +54,8 @@ final class ResolverClient implements TargetCache.Lookup {
           return parseReply(question, sendQuery(address, question, timeout), Instant.now());
         } catch (LookupException e) {
           failure = e;
+        } catch (WireParseException e) {
+          failure = new LookupException(MALFORMED_REPLY_ERROR, e);
         } catch (IOException e) {
           failure = new LookupException("The resolver did not answer", e);
         }
@@ -73,6 +77,9 @@ final class ResolverClient implements TargetCache.Lookup {
 
   /** Takes only the addresses at the end of the chain that begins at the question's name. */
   static Resolution parseReply(Record question, Message reply, Instant now) throws LookupException {
+    if (!reply.getHeader().getFlag(Flags.QR) || reply.getHeader().getFlag(Flags.TC)) {
+      throw new LookupException(MALFORMED_REPLY_ERROR, null);
+    }
     if (reply.getRcode() != Rcode.NOERROR && reply.getRcode() != Rcode.NXDOMAIN) {
       throw new LookupException("The resolver answered " + Rcode.string(reply.getRcode()), null);
     }
@@ -120,7 +127,7 @@ final class ResolverClient implements TargetCache.Lookup {
     }
   }
 
-  /** A referral or an unfinished chain, from a server that does not recurse, denies nothing. */
+  /** A referral, an unfinished chain or a lame server's empty reply denies nothing. */
   private static long readNegativeTtl(Message reply, boolean hasCname) throws LookupException {
     List<Record> authority = reply.getSection(Section.AUTHORITY);
     for (Record record : authority) {
@@ -128,9 +135,10 @@ final class ResolverClient implements TargetCache.Lookup {
         return Math.min(MAX_NEGATIVE_TTL, Math.min(readTtl(soa), soa.getMinimum()));
       }
     }
+    boolean isFinal =
+        reply.getHeader().getFlag(Flags.RA) || (!hasCname && reply.getHeader().getFlag(Flags.AA));
     if (reply.getRcode() == Rcode.NOERROR
-        && (authority.stream().anyMatch(record -> record.getType() == Type.NS)
-            || (hasCname && !reply.getHeader().getFlag(Flags.RA)))) {
+        && (!isFinal || authority.stream().anyMatch(record -> record.getType() == Type.NS))) {
       throw new LookupException("The resolver did not recurse", null);
     }
     return NEGATIVE_TTL_WITHOUT_SOA;

@@ -20,7 +20,11 @@ record TargetEntry(@Nullable Resolution resolution, @Nullable Failure failure) {
   private static final long MAX_RETRY_DELAY_MILLIS = 8000;
   private static final long RECENT_FAILURE_MILLIS = 60_000;
   private static final Duration COLD_WAIT_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration STALE_WAIT_TIMEOUT = Duration.ofMillis(400);
+  private static final long RECENT_EXPIRY_MILLIS = 60_000;
+  private static final Duration RECENTLY_EXPIRED_WAIT_TIMEOUT = Duration.ofMillis(400);
+
+  /** The client response timer of RFC 8767: an old address may have another owner by now. */
+  private static final Duration STALE_WAIT_TIMEOUT = Duration.ofMillis(1800);
 
   record Failure(String error, int count, Instant failedAt) {}
 
@@ -47,12 +51,17 @@ record TargetEntry(@Nullable Resolution resolution, @Nullable Failure failure) {
 
   /** Returns for how long after the start of a lookup the queries without a fresh answer wait. */
   Duration getWaitTimeout(long nowMillis) {
-    if (findUsableResolution(nowMillis) == null) {
+    Resolution usable = findUsableResolution(nowMillis);
+    if (usable == null) {
       return COLD_WAIT_TIMEOUT;
     }
-    return failure != null
-            && computeAgeMillis(failure.failedAt(), nowMillis) < RECENT_FAILURE_MILLIS
-        ? Duration.ZERO
+    if (failure != null
+        && computeAgeMillis(failure.failedAt(), nowMillis) < RECENT_FAILURE_MILLIS) {
+      return Duration.ZERO;
+    }
+    long expiredMillis = computeAgeMillis(usable.resolvedAt(), nowMillis) - usable.ttl() * 1000L;
+    return expiredMillis < RECENT_EXPIRY_MILLIS
+        ? RECENTLY_EXPIRED_WAIT_TIMEOUT
         : STALE_WAIT_TIMEOUT;
   }
 

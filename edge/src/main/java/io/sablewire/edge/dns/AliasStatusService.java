@@ -1,5 +1,6 @@
 package io.sablewire.edge.dns;
 
+import com.google.common.collect.Lists;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.sablewire.core.model.DnsName;
@@ -44,38 +45,34 @@ public final class AliasStatusService extends AliasesImplBase {
         responses,
         () ->
             CompletableFuture.completedFuture(request)
-                .thenComposeAsync(this::startLookups, executor)
-                .thenApplyAsync(_ -> createReply(request), executor));
+                .thenComposeAsync(this::createReply, executor));
   }
 
-  private CompletableFuture<Void> startLookups(ResolveTargetsRequest request) {
-    List<CompletableFuture<?>> waits = new ArrayList<>();
-    for (DnsName target : listTargets(request)) {
-      for (int type : ADDRESS_TYPES) {
-        try {
-          resolveTarget(request, target, type, /* mayWait= */ true);
-        } catch (PendingLookupException e) {
-          CompletableFuture<@Nullable Void> wait = new CompletableFuture<>();
-          e.runAfterWait(() -> wait.complete(null));
-          waits.add(wait);
-        }
-      }
+  CompletableFuture<ResolveTargetsReply> createReply(ResolveTargetsRequest request) {
+    List<CompletableFuture<TargetAnswer>> answers = new ArrayList<>();
+    for (DnsName target : Lists.transform(request.getTargetsList(), StoreCodec::decodeDomain)) {
+      ADDRESS_TYPES.forEach(type -> answers.add(requestAnswer(request, target, type)));
     }
-    return CompletableFuture.allOf(waits.toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                ResolveTargetsReply.newBuilder()
+                    .addAllStatuses(Lists.transform(answers, answer -> encodeStatus(answer.join())))
+                    .build());
   }
 
-  private ResolveTargetsReply createReply(ResolveTargetsRequest request) {
-    ResolveTargetsReply.Builder reply = ResolveTargetsReply.newBuilder();
-    for (DnsName target : listTargets(request)) {
-      for (int type : ADDRESS_TYPES) {
-        reply.addStatuses(encodeStatus(resolveTarget(request, target, type, /* mayWait= */ false)));
-      }
+  /** Reads the answer when its own wait ends, as it may expire during that of another target. */
+  private CompletableFuture<TargetAnswer> requestAnswer(
+      ResolveTargetsRequest request, DnsName target, int type) {
+    try {
+      return CompletableFuture.completedFuture(
+          resolveTarget(request, target, type, /* mayWait= */ true));
+    } catch (PendingLookupException e) {
+      CompletableFuture<@Nullable Void> waitEnd = new CompletableFuture<>();
+      e.runAfterWait(() -> waitEnd.complete(null));
+      return waitEnd.thenApplyAsync(
+          _ -> resolveTarget(request, target, type, /* mayWait= */ false), executor);
     }
-    return reply.build();
-  }
-
-  private static List<DnsName> listTargets(ResolveTargetsRequest request) {
-    return request.getTargetsList().stream().map(StoreCodec::decodeDomain).toList();
   }
 
   private TargetAnswer resolveTarget(

@@ -12,12 +12,15 @@ import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.dns.DnsExchange;
 import io.sablewire.runtime.dns.DnsHandler;
 import io.sablewire.runtime.dns.ReadScheduler;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.xbill.DNS.DClass;
@@ -31,6 +34,7 @@ public final class DnsResponder implements DnsHandler {
 
   private static final int SLOW_QUERY_THREAD_COUNT = 2;
   private static final int MAX_SLOW_QUERY_COUNT = 16_384;
+  private static final Duration MAX_TCP_BACKLOG_DELAY = Duration.ofSeconds(1);
 
   /** What a query may wait for. */
   private enum Stage {
@@ -133,6 +137,14 @@ public final class DnsResponder implements DnsHandler {
     }
   }
 
+  /** TCP replies keep their order, so the wait also ends when it delays later queries too long. */
+  private void deferUntilLookup(Query query, DnsExchange exchange, PendingLookupException lookup) {
+    CompletableFuture<@Nullable Void> waitEnd = new CompletableFuture<>();
+    exchange.runOnBacklog(MAX_TCP_BACKLOG_DELAY, () -> waitEnd.complete(null));
+    lookup.runAfterWait(() -> waitEnd.complete(null));
+    var _ = waitEnd.thenRun(() -> deferQuery(query, exchange, Stage.AFTER_LOOKUP));
+  }
+
   private void sendDeferredAnswer(Query query, DnsExchange exchange, Stage stage) {
     try {
       sendAnswer(query, exchange, stage);
@@ -149,7 +161,7 @@ public final class DnsResponder implements DnsHandler {
       }
       sender.sendResponse(query, response, exchange);
     } catch (PendingLookupException e) {
-      e.runAfterWait(() -> deferQuery(query, exchange, Stage.AFTER_LOOKUP));
+      deferUntilLookup(query, exchange, e);
       return;
     } catch (SigningLimitException e) {
       sender.sendSigningLimited(query, exchange);

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Name;
 import org.xbill.DNS.Rcode;
@@ -30,12 +31,13 @@ class ResolverClientTest {
           NOERROR  | u 50 A 11.0.0.1, t 20 CNAME u             | 00040b000001 | 20
           NOERROR  | t 0 A 11.0.0.1                            | 00040b000001 | 1
           NOERROR  | t 999999 A 11.0.0.1                       | 00040b000001 | 3600
-          NOERROR  | t 50 AAAA 2600::1                         | ''           | 5
+          NOERROR ra | t 50 AAAA 2600::1                       | ''           | 5
+          NOERROR aa | t 50 AAAA 2600::1                       | ''           | 5
           NXDOMAIN | t 50 CNAME u, . 900 SOA a b 1 1 1 1 9     | ''           | 9
           """)
-  void takesTheAddressesAtTheEndOfTheChain(String rcode, String records, String hex, int ttl)
+  void takesTheAddressesAtTheEndOfTheChain(String header, String records, String hex, int ttl)
       throws Exception {
-    Resolution resolution = parseReply(rcode, records);
+    Resolution resolution = parseReply(header, records);
     assertThat(resolution.encodedAddresses().toHex()).isEqualTo(hex);
     assertThat(resolution.ttl()).isEqualTo(ttl);
   }
@@ -48,12 +50,22 @@ class ResolverClientTest {
           SERVFAIL | t 50 A 11.0.0.1            | SERVFAIL
           NOERROR  | t 50 CNAME u, u 50 CNAME t | loop
           NOERROR  | t 50 CNAME u               | did not recurse
-          NOERROR  | . 50 NS a                  | did not recurse
+          NOERROR aa | t 50 CNAME u             | did not recurse
+          NOERROR ra | . 50 NS a                | did not recurse
+          NOERROR  | t 50 AAAA 2600::1          | did not recurse
+          NOERROR ra tc | t 50 A 11.0.0.1       | malformed
           """)
-  void failsWithoutAnAnswerOrADenial(String rcode, String records, String error) {
-    assertThatThrownBy(() -> parseReply(rcode, records))
+  void failsWithoutAnAnswerOrADenial(String header, String records, String error) {
+    assertThatThrownBy(() -> parseReply(header, records))
         .isInstanceOf(LookupException.class)
         .hasMessageContaining(error);
+  }
+
+  @Test
+  void failsOnAnEchoedQuery() {
+    assertThatThrownBy(
+            () -> ResolverClient.parseReply(QUESTION, Message.newQuery(QUESTION), Instant.EPOCH))
+        .hasMessageContaining("malformed");
   }
 
   @Test
@@ -63,10 +75,13 @@ class ResolverClientTest {
         .hasMessageContaining("--alias-resolver");
   }
 
-  private static Resolution parseReply(String rcode, String records)
+  private static Resolution parseReply(String header, String records)
       throws IOException, LookupException {
     Message reply = new Message();
-    reply.getHeader().setRcode(Rcode.value(rcode));
+    List<String> headerFields = List.of(header.split(" ", -1));
+    reply.getHeader().setRcode(Rcode.value(headerFields.getFirst()));
+    reply.getHeader().setFlag(Flags.QR);
+    headerFields.stream().skip(1).forEach(flag -> reply.getHeader().setFlag(Flags.value(flag)));
     for (String text : records.split(", ", -1)) {
       String[] fields = text.split(" ", 4);
       int type = Type.value(fields[2]);

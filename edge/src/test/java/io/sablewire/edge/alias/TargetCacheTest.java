@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xbill.DNS.Type;
 
@@ -82,6 +83,14 @@ class TargetCacheTest {
               now = now.plusSeconds(8);
               return listAddresses(queryTarget(KEY)).equals(List.of("11.0.0.3"));
             });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"159, 400", "160, 1800", "500000, 1800", "604800, 3000"})
+  void waitsLongerBeforeServingAnOlderAnswer(long ageSeconds, long expectedMillis) {
+    TargetEntry entry = new TargetEntry(createResolution(KEY, "11.0.0.1"), null);
+    assertThat(entry.getWaitTimeout(now.plusSeconds(ageSeconds).toEpochMilli()))
+        .hasMillis(expectedMillis);
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.google.common.net.InetAddresses;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.edge.alias.TargetAnswer;
+import io.sablewire.edge.alias.TargetSource;
 import io.sablewire.runtime.IpNetwork;
 import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.dns.DnsExchange;
@@ -39,10 +40,11 @@ final class ResponderFixture {
           return now.toEpochMilli() * 1_000_000;
         }
       };
-  private final DnsResponder responder =
+  TargetSource aliasTargets = (_, _) -> TargetAnswer.createFailure("The fixture has no resolver");
+  final DnsResponder responder =
       new DnsResponder(
           store,
-          (_, _) -> TargetAnswer.createFailure("The fixture has no resolver"),
+          (key, mayWait) -> aliasTargets.findAnswer(key, mayWait),
           NODE_NAME,
           cipher,
           new ResponseRateLimiter(

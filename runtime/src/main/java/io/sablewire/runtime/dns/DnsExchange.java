@@ -45,6 +45,12 @@ public interface DnsExchange {
    */
   CompletableFuture<Void> streamMessage(byte[] message);
 
+  /**
+   * Runs {@code action}, which must not block, once a later request on the TCP connection has
+   * waited {@code maxDelay} in its queue, unless this exchange has completed by then.
+   */
+  default void runOnBacklog(Duration maxDelay, Runnable action) {}
+
   /** Keeps a TCP connection open for {@code duration}, even if its client does not read. */
   default void suspendIdleTimeout(Duration duration) {}
 

@@ -20,7 +20,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +53,12 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   private volatile boolean isInputClosed;
   private volatile long idleTimeoutResumeNanos = System.nanoTime();
   private int unwrittenMessageCount;
+  // When the oldest of pendingRequests was read. Reading pauses until they are all dispatched.
+  private long backlogStartNanos;
+  private @Nullable BacklogListener backlogListener;
+  private @Nullable Future<?> backlogTimer;
+
+  private record BacklogListener(Duration maxDelay, Runnable action) {}
 
   private TcpConnection(Channel channel, DnsHandler handler, TcpConnectionLimiter limiter) {
     this.channel = channel;
@@ -79,7 +87,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
       channel.close();
       return;
     }
+    if (pendingRequests.isEmpty()) {
+      backlogStartNanos = System.nanoTime();
+    }
     pendingRequests.add(ByteBufUtil.getBytes(frame));
+    scheduleBacklogAction();
     dispatchRequests();
   }
 
@@ -149,10 +161,33 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
   }
 
   @Override
+  public void runOnBacklog(Duration maxDelay, Runnable action) {
+    runInEventLoop(
+        () -> {
+          backlogListener = new BacklogListener(maxDelay, action);
+          scheduleBacklogAction();
+        });
+  }
+
+  private void scheduleBacklogAction() {
+    BacklogListener listener = backlogListener;
+    if (listener != null && backlogTimer == null && !pendingRequests.isEmpty()) {
+      long delayNanos = backlogStartNanos + listener.maxDelay().toNanos() - System.nanoTime();
+      backlogTimer =
+          channel.eventLoop().schedule(listener.action(), delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  @Override
   public void complete() {
     runInEventLoop(
         () -> {
           isHandlerRunning = false;
+          backlogListener = null;
+          if (backlogTimer != null) {
+            backlogTimer.cancel(false);
+            backlogTimer = null;
+          }
           dispatchRequests();
         });
   }

@@ -125,6 +125,31 @@ class AliasTest {
   }
 
   @Test
+  void givesThePendingZonesOfAnAccountOneShareOfTheCache() {
+    String account = "owner-of-" + TestCluster.createDomainName();
+    resolver.putTarget("pending.example.", 3600, "11.0.0.4");
+    waitUntilAliasState(createPendingZone(account), "ok");
+    resolver.removeTarget("pending.example.");
+    waitUntilAliasState(createPendingZone(account), "ok");
+    waitUntilAliasState(createPendingZone("other-" + account), "failed");
+  }
+
+  private TestZone createPendingZone(String account) {
+    TestZone zone = operator.createZone(TestCluster.createDomainName(), account, "pending");
+    editRRsets(zone, formatRRset("~", "ALIAS", "pending.example."));
+    return zone;
+  }
+
+  private void waitUntilAliasState(TestZone zone, String state) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () ->
+                operator.get(zone.getPath() + "/aliases").body().at("/aliases/0/a/state").asText(),
+            state::equals);
+  }
+
+  @Test
   void signsAnswersAndDenialsInAnImageZone(@TempDir Path directory) throws Exception {
     TestZone zone = operator.createZone();
     TestZone other = operator.createZone();
