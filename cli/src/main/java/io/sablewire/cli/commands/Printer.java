@@ -77,6 +77,7 @@ record Printer(PrintWriter output, boolean printsJson) {
       return value.valueStream().map(Printer::formatValue).collect(Collectors.joining(", "));
     }
     // Another user's text must not reach the terminal as control sequences.
-    return CharMatcher.javaIsoControl().replaceFrom(value.isNull() ? "-" : value.asText(), '?');
+    String text = value.isObject() ? value.toString() : value.asText();
+    return CharMatcher.javaIsoControl().replaceFrom(value.isNull() ? "-" : text, '?');
   }
 }

@@ -39,8 +39,8 @@ class SecondaryFaultTest {
       String holder = cluster.readMetric(RUNNING_METRIC, "api-1") > 0 ? "api-1" : "api-2";
       cluster.pauseNode(holder);
       primary.serveZone(3, "a 60 A 192.0.2.3");
-      primary.resumeResponses();
       secondary.waitForServedSerial(3);
+      primary.resumeResponses();
       cluster.resumeNode(holder);
       awaitCondition().until(() -> cluster.readMetric(RUNNING_METRIC, holder) == 0);
       awaitCondition()
