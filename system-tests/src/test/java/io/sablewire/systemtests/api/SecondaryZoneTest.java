@@ -182,8 +182,8 @@ class SecondaryZoneTest {
       assertThat(target.runDig(target.formatKey(), name, "AXFR", "+comments")).contains("SERVFAIL");
 
       primary.serveZone(2, "a 60 A 192.0.2.2");
-      secondary.waitForSerial(2);
-      assertThat(secondary.queryRdata("a.~", Type.A)).containsExactly("192.0.2.2");
+      awaitCondition()
+          .until(() -> secondary.queryRdata("a.~", Type.A).equals(List.of("192.0.2.2")));
     }
   }
 
