@@ -6,8 +6,10 @@ import io.sablewire.store.format.StoreCodec;
 import io.sablewire.store.proto.StoreRpc.MissingImages;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What the serving, reachable {@code sites} last reported about their images.
@@ -16,16 +18,16 @@ import java.util.Map;
  */
 record ImageReports(List<Site> sites, long logId, boolean isMembershipSettled) {
   ImageAvailability getAvailability(ImagePointer pointer, long position) {
-    int completeCount = 0;
+    Set<String> completeSites = new HashSet<>();
     Map<String, Double> progressBySite = new HashMap<>();
     for (Site site : sites) {
       if (site.getLogId() == logId && site.getPosition() >= position && hasFile(site, pointer)) {
-        completeCount++;
+        completeSites.add(site.getName());
       } else {
         progressBySite.put(site.getName(), getProgress(site.getMissingStagedImages(), pointer));
       }
     }
-    return new ImageAvailability(sites.size(), completeCount, progressBySite, isLost(pointer));
+    return new ImageAvailability(sites.size(), completeSites, progressBySite, isLost(pointer));
   }
 
   private static double getProgress(MissingImages missing, ImagePointer pointer) {

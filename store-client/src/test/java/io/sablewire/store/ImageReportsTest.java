@@ -7,6 +7,7 @@ import io.sablewire.store.proto.StoreRpc.MissingImages;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class ImageReportsTest {
@@ -21,8 +22,10 @@ final class ImageReportsTest {
   void countsOnlyTheNodesThatAreKnownToHaveTheFile() {
     List<Site> sites =
         List.of(
-            COMPLETE,
-            createSite(MissingImages.newBuilder().addImageIds(8).setIsTruncated(true)),
+            COMPLETE.toBuilder().setName("complete").build(),
+            createSite(MissingImages.newBuilder().addImageIds(8).setIsTruncated(true)).toBuilder()
+                .setName("truncated")
+                .build(),
             createSite(MissingImages.newBuilder().addImageIds(6).setIsTruncated(true)),
             LACKING,
             COMPLETE.toBuilder().setPosition(POSITION - 1).build(),
@@ -30,7 +33,8 @@ final class ImageReportsTest {
             COMPLETE.toBuilder().clearMissingStagedImages().build());
 
     assertThat(getAvailability(true, sites))
-        .isEqualTo(new ImageAvailability(7, 2, Map.of("", 0.0), false));
+        .isEqualTo(
+            new ImageAvailability(7, Set.of("complete", "truncated"), Map.of("", 0.0), false));
   }
 
   @Test

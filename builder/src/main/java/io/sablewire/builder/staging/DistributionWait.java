@@ -31,7 +31,8 @@ final class DistributionWait {
   final long imageId;
   final long position;
   private final long startNanos;
-  // For each node that lacks the image, when its rate last sufficed.
+  // For each node that lacks the image, when its rate last sufficed. An unreachable node keeps its
+  // sample, because one that changes its parent is unreachable until it has reconnected.
   private final Map<String, Sample> samplesBySite = new HashMap<>();
   private long majorityNanos;
   private boolean hasMajority;
@@ -74,6 +75,12 @@ final class DistributionWait {
    * @param timeout the longest wait for the others
    */
   boolean isOver(ImageAvailability availability, int knownCount, Duration timeout, long nowNanos) {
+    samplesBySite.keySet().removeAll(availability.completeSites());
+    if (!hasMajority) {
+      availability
+          .progressBySite()
+          .forEach((site, progress) -> samplesBySite.put(site, new Sample(progress, nowNanos)));
+    }
     if (2 * availability.completeCount() < availability.servingCount()) {
       hasMajority = false;
       return false;
@@ -81,7 +88,6 @@ final class DistributionWait {
     if (!hasMajority) {
       hasMajority = true;
       majorityNanos = nowNanos;
-      samplesBySite.clear();
     }
     if (2 * availability.completeCount() < knownCount
         && nowNanos - majorityNanos < RECONNECT_TIME.toNanos()) {
@@ -92,17 +98,17 @@ final class DistributionWait {
         Math.min(timeout.toNanos(), Math.max(MIN_GRACE_TIME.toNanos(), GRACE_FACTOR * halfNanos));
     long periodNanos = Math.clamp(halfNanos, MIN_RATE_PERIOD.toNanos(), MAX_RATE_PERIOD.toNanos());
     long deadlineNanos = majorityNanos + graceNanos;
+    for (Map.Entry<String, Double> site : availability.progressBySite().entrySet()) {
+      samplesBySite.merge(
+          site.getKey(),
+          new Sample(site.getValue(), nowNanos),
+          (last, next) -> isOnSchedule(last, next, periodNanos, deadlineNanos) ? next : last);
+    }
     // With no serving node, the wait lasts one period.
     boolean isAnyAwaited =
-        availability.servingCount() == 0 && nowNanos - majorityNanos < periodNanos;
-    for (Map.Entry<String, Double> site : availability.progressBySite().entrySet()) {
-      Sample sample =
-          samplesBySite.merge(
-              site.getKey(),
-              new Sample(site.getValue(), nowNanos),
-              (last, next) -> isOnSchedule(last, next, periodNanos, deadlineNanos) ? next : last);
-      isAnyAwaited |= nowNanos - sample.nanos() < periodNanos;
-    }
+        (availability.servingCount() == 0 && nowNanos - majorityNanos < periodNanos)
+            || samplesBySite.values().stream()
+                .anyMatch(sample -> nowNanos - sample.nanos() < periodNanos);
     return !isAnyAwaited || nowNanos - deadlineNanos >= 0;
   }
 

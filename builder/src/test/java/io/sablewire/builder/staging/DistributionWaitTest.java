@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.store.ImageAvailability;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.DoublePredicate;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Nine sites get an image at the same time, and the tenth is slower. */
@@ -49,15 +53,55 @@ final class DistributionWaitTest {
         .isLessThanOrEqualTo(140);
   }
 
+  @Test
+  void waitsForASiteThatChangesItsParent() {
+    assertThat(
+            computeCommitSeconds(
+                20, seconds -> seconds / 60, seconds -> seconds < 40 || seconds > 42))
+        .isEqualTo(60);
+    assertThat(
+            computeCommitSeconds(
+                20, seconds -> seconds / 60, seconds -> seconds < 19 || seconds > 21))
+        .isEqualTo(60);
+  }
+
+  @Test
+  void waitsAtMostOnePeriodForASiteThatStaysUnreachable() {
+    assertThat(computeCommitSeconds(20, seconds -> seconds / 60, seconds -> seconds <= 40))
+        .isBetween(49.0, 50.0);
+    assertThat(computeCommitSeconds(20, seconds -> seconds / 60, seconds -> seconds <= 5))
+        .isEqualTo(20);
+  }
+
+  @Test
+  void endsAtTheTimeoutWhateverASiteReports() {
+    assertThat(computeCommitSeconds(20, _ -> Double.NaN)).isEqualTo(30);
+    assertThat(computeCommitSeconds(20, seconds -> -seconds)).isEqualTo(30);
+    assertThat(computeCommitSeconds(20, seconds -> 2 + seconds)).isEqualTo(140);
+  }
+
   /** {@code progress} maps the seconds since the announcement to the last site's progress. */
   private static double computeCommitSeconds(double majoritySeconds, DoubleUnaryOperator progress) {
+    return computeCommitSeconds(majoritySeconds, progress, _ -> true);
+  }
+
+  private static double computeCommitSeconds(
+      double majoritySeconds, DoubleUnaryOperator progress, DoublePredicate isReachable) {
     DistributionWait wait = new DistributionWait(1, 1, 0);
     for (double seconds = 0; ; seconds += 0.25) {
       double fraction = progress.applyAsDouble(seconds);
-      Map<String, Double> incomplete = fraction < 1 ? Map.of("slow", fraction) : Map.of();
-      int completeCount = seconds < majoritySeconds ? 1 : SITE_COUNT - incomplete.size();
+      int servingCount = isReachable.test(seconds) ? SITE_COUNT : SITE_COUNT - 1;
+      Map<String, Double> incomplete =
+          servingCount == SITE_COUNT && fraction != 1
+              ? Map.of("site-" + SITE_COUNT, fraction)
+              : Map.of();
+      int completeCount = seconds < majoritySeconds ? 1 : servingCount - incomplete.size();
+      Set<String> completeSites =
+          IntStream.rangeClosed(1, completeCount)
+              .mapToObj(number -> "site-" + number)
+              .collect(Collectors.toSet());
       ImageAvailability availability =
-          new ImageAvailability(SITE_COUNT, completeCount, incomplete, false);
+          new ImageAvailability(servingCount, completeSites, incomplete, false);
       if (wait.isOver(availability, SITE_COUNT, TIMEOUT, (long) (seconds * 1e9))) {
         return seconds;
       }
