@@ -3,8 +3,6 @@ package io.sablewire.builder;
 import io.sablewire.core.queue.GroupSelector;
 import io.sablewire.core.queue.WorkQueue;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -28,8 +26,7 @@ final class ShardQueue {
   /** The waiting workers of one pool. Only the leader waits with a timeout, as in a DelayQueue. */
   private final class IdleWorkers {
     private final boolean isBulk;
-    // The last to wait is woken first, because its PostgreSQL backend is in the CPU's caches.
-    private final Deque<Condition> waitingThreads = new ArrayDeque<>();
+    private final Condition condition = lock.newCondition();
     private @Nullable Thread leader;
     private long leaderDeadlineNanos;
 
@@ -40,26 +37,23 @@ final class ShardQueue {
     @SuppressWarnings("WaitNotInLoop") // The caller loops.
     void awaitWork() throws InterruptedException {
       long delayNanos = selector.computeDelayNanos(isBulk);
-      Condition condition = lock.newCondition();
+      if (!needsLeader(delayNanos)) {
+        condition.await();
+        return;
+      }
       Thread current = Thread.currentThread();
-      waitingThreads.addLast(condition);
+      leader = current;
+      leaderDeadlineNanos = System.nanoTime() + delayNanos;
       try {
-        if (needsLeader(delayNanos)) {
-          leader = current;
-          leaderDeadlineNanos = System.nanoTime() + delayNanos;
-          var _ = condition.awaitNanos(delayNanos);
-        } else {
-          condition.await();
-        }
+        var _ = condition.awaitNanos(delayNanos);
       } finally {
-        waitingThreads.removeLastOccurrence(condition);
         leader = current.equals(leader) ? null : leader;
       }
     }
 
     void signalIfNeeded() {
-      if (!waitingThreads.isEmpty() && needsLeader(selector.computeDelayNanos(isBulk))) {
-        waitingThreads.removeLast().signal();
+      if (lock.hasWaiters(condition) && needsLeader(selector.computeDelayNanos(isBulk))) {
+        condition.signal();
       }
     }
 

@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  * blocks its callers.
  *
  * <p>Each request costs a flush on every copy of the log and wakes every edge node, so their rate
- * is limited. Small batches go first and share frames; bulk frames fill the rest.
+ * is limited. Below that rate an entry waits for no timer. Small batches go first and share frames;
+ * bulk frames fill the rest.
  */
 public abstract class GroupingLogWriter extends EdgeLogWriter {
   /** Builders limit what they send, so only a stalled log with dozens of builders reaches this. */

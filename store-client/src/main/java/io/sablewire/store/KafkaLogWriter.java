@@ -4,14 +4,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.ThreadPriority;
-import io.sablewire.store.proto.StoreRpc.LogEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
@@ -30,24 +28,12 @@ import org.apache.kafka.common.errors.InterruptException;
 public final class KafkaLogWriter extends GroupingLogWriter {
   private static final int PRODUCER_BATCH_BYTES = 2 << 20;
 
-  /**
-   * The builders of one shard append their parts of a transaction almost together. Waiting for the
-   * second part saves a request, and so keeps the rate below its limit (journal/steady-cpu.md).
-   */
-  private static final long LINGER_NANOS = 500_000;
-
-  /** The writer lingers for this long after two appends have arrived within twice the linger. */
-  private static final long LINGER_PERIOD_NANOS = Duration.ofMillis(20).toNanos();
-
   private final List<Producer<byte[], byte[]>> producers;
   private final List<Thread> senders = new ArrayList<>();
   // Its holder composes the next request, so that a new entry wakes at most one thread.
   private final Lock composerLock = new ReentrantLock();
-  // The fields below are guarded by this.
+  // Guarded by this.
   private final Set<Integer> inFlightOrderKeys = new HashSet<>();
-  private long lastAppendNanos = System.nanoTime();
-  private long lingerPeriodEndNanos = lastAppendNanos;
-  private long lingerEndNanos = lastAppendNanos;
 
   /**
    * Connects to the edge log, whose topic the caller has created.
@@ -82,27 +68,6 @@ public final class KafkaLogWriter extends GroupingLogWriter {
     return new KafkaProducer<>(properties);
   }
 
-  @Override
-  public synchronized CompletableFuture<Long> appendEntries(List<LogEntry> entries) {
-    long nowNanos = System.nanoTime();
-    if (!hasQueuedEntries() && nowNanos - lingerPeriodEndNanos < 0) {
-      lingerEndNanos = nowNanos + LINGER_NANOS;
-    }
-    if (nowNanos - lastAppendNanos < 2 * LINGER_NANOS) {
-      lingerPeriodEndNanos = nowNanos + LINGER_PERIOD_NANOS;
-    }
-    lastAppendNanos = nowNanos;
-    return super.appendEntries(entries);
-  }
-
-  /** Returns the time from then until the request may start, which may be negative. */
-  private synchronized long waitForEntries() throws InterruptedException {
-    while (!hasQueuedEntries()) {
-      wait();
-    }
-    return Math.max(computeDelayNanos(), lingerEndNanos - System.nanoTime());
-  }
-
   private void sendRequests(Producer<byte[], byte[]> producer) {
     // Like the replication thread: DNS queries would otherwise delay every change.
     ThreadPriority.tryRaiseCurrentThread();
@@ -124,7 +89,7 @@ public final class KafkaLogWriter extends GroupingLogWriter {
   private List<PendingFrame> waitForRequest() throws InterruptedException {
     composerLock.lockInterruptibly();
     try {
-      Thread.sleep(Duration.ofNanos(waitForEntries()));
+      Thread.sleep(Duration.ofNanos(computeDelayNanos()));
       synchronized (this) {
         List<PendingFrame> frames = composeFrames(inFlightOrderKeys::contains);
         while (frames.isEmpty()) {
