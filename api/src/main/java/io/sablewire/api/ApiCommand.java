@@ -42,11 +42,13 @@ import io.sablewire.api.secondary.SecondaryZones;
 import io.sablewire.api.status.StatusReader;
 import io.sablewire.api.transfer.Notifier;
 import io.sablewire.api.transfer.TransferOptions;
+import io.sablewire.api.write.WindowedWriter;
 import io.sablewire.api.write.WriteOptions;
 import io.sablewire.api.write.WritePath;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.ImportOptions;
 import io.sablewire.api.zonefile.ZoneFileRoutes;
+import io.sablewire.core.model.Partitions;
 import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
@@ -174,8 +176,8 @@ public final class ApiCommand implements Callable<Integer> {
     PeerProbe peers = new PeerProbe(node, nodeOptions, forwardOptions.getAddresses());
     OwnerTracker owners =
         forwardOptions.startOwnerTracker(node, nodeOptions, database, peers::readBody);
-    PropagationSampler writer =
-        new PropagationSampler(
+    WindowedWriter windowedWriter =
+        new WindowedWriter(
             forwardOptions.startForwarding(
                 node,
                 nodeOptions,
@@ -192,9 +194,11 @@ public final class ApiCommand implements Callable<Integer> {
                     overload,
                     apiToken,
                     owners::ownsShard)),
-            store,
-            node.getMetrics(),
-            overload);
+            overload,
+            zoneId -> database.getShardOfPartition(Partitions.getPartition(zoneId)).getIndex());
+    node.startThread("account-windows", windowedWriter::runQueuedWrites);
+    PropagationSampler writer =
+        new PropagationSampler(windowedWriter, store, node.getMetrics(), overload);
     PartitionLagReader lagReader = new PartitionLagReader(kafkaOptions);
     node.startThread("partition-lag", lagReader::pollLog);
     OperationsRoutes.registerSiteMetrics(store, node.getMetrics());

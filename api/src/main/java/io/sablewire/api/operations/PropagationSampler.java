@@ -6,6 +6,7 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.overload.OverloadPolicy;
+import io.sablewire.api.write.WindowedWriter;
 import io.sablewire.api.write.WriteException;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
@@ -77,7 +78,7 @@ public final class PropagationSampler implements ZoneWriter {
 
   @Override
   public CompletableFuture<WriteResult> submit(WriteRequest request) {
-    if (!isTargeted(request)) {
+    if (!WindowedWriter.isTargeted(request)) {
       return delegate.submit(request);
     }
     String account = overload.findPayingAccount(request.getFlow());
@@ -144,12 +145,6 @@ public final class PropagationSampler implements ZoneWriter {
                 cause instanceof WriteException failure
                     && (failure.getReason() == WriteException.Reason.UNAVAILABLE
                         || failure.getReason() == WriteException.Reason.OUTCOME_UNKNOWN));
-  }
-
-  private static boolean isTargeted(WriteRequest request) {
-    return request instanceof WriteRequest.PatchRRsets
-        || request instanceof WriteRequest.EditNames
-        || request instanceof WriteRequest.UpdateZone;
   }
 
   private boolean claimSample(long nowNanos) {

@@ -32,6 +32,7 @@ public final class OverloadPolicy {
   /** The memory of the admitted writes of all shards. */
   public static final long MAX_WRITE_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
+  private static final Cost QUEUE_CAPACITY = new Cost(150_000, MAX_WRITE_BYTES);
   private static final int MAX_CACHED_ZONES = 50_000;
 
   /** The receive queue of a one-second burst drains sooner. */
@@ -62,6 +63,7 @@ public final class OverloadPolicy {
 
   // Each shard admits separately, so that one that is down cannot fill the others' capacity.
   private final Map<Integer, AdmissionControl> admissionsByShard = new ConcurrentHashMap<>();
+  private final Map<Integer, AdmissionControl> queueAdmissionsByShard = new ConcurrentHashMap<>();
   private final AtomicLong writeBytes = new AtomicLong();
 
   @SuppressWarnings("ThreadLocalUsage") // Each policy has its own state on each event loop.
@@ -160,10 +162,26 @@ public final class OverloadPolicy {
   public @Nullable Completion tryAdmitWrite(int shardIndex, Cost capacity, Flow flow, Cost cost) {
     AdmissionControl admission =
         admissionsByShard.computeIfAbsent(shardIndex, _ -> new AdmissionControl(capacity, ticker));
-    Flow payingFlow = new Flow(findPayingAccount(flow), flow.target());
+    return tryReserve(
+        admission, MAX_WRITE_BYTES, new Flow(findPayingAccount(flow), flow.target()), cost);
+  }
+
+  /**
+   * Like {@link #tryAdmitWrite}, for a write that waits in the {@link AccountWindows}. Such writes
+   * leave half of the memory to the others.
+   */
+  public @Nullable Completion tryQueueWrite(int shardIndex, Flow payingFlow, Cost cost) {
+    AdmissionControl admission =
+        queueAdmissionsByShard.computeIfAbsent(
+            shardIndex, _ -> new AdmissionControl(QUEUE_CAPACITY, ticker));
+    return tryReserve(admission, MAX_WRITE_BYTES / 2, payingFlow, cost);
+  }
+
+  private @Nullable Completion tryReserve(
+      AdmissionControl admission, long maxWriteBytes, Flow payingFlow, Cost cost) {
     if (countRefusal(
         Bottleneck.DATABASE,
-        writeBytes.get() > MAX_WRITE_BYTES || !admission.tryAcquire(payingFlow, cost))) {
+        writeBytes.get() > maxWriteBytes || !admission.tryAcquire(payingFlow, cost))) {
       return null;
     }
     long startNanos = ticker.read();
