@@ -48,7 +48,7 @@ In the last row, the second builder joined during the drain. We infer that the t
 The consumer therefore skips only to the last 2 s. With that, `bench backlog --small --up=--builders=2 --zones 5000 --duration 30` drained 267,000 changes in 7.3 s, with new edits at 213 / 632 ms, in one run at a load average of 80.
 **The default cluster was not measured again.** Nor were the stagers' shares, bisection, the heavy account's samples and the status subscription by themselves.
 
-## A flood of small edits: not solved
+## A flood of small edits
 
 Of the 403 ms above, 366 pass before the API's reply. One machine, two API nodes, 8,000 edits at a time, a load average of 40 to 80, one run each:
 
@@ -65,6 +65,31 @@ Refusing sooner cannot fix a p99: a burst of one second must be admitted, and th
 What stands in the way is work that all accounts share before and after the write queue. The Kafka producer's one thread runs every reply's callback and wakes an event loop for each:
 in 5 s of a flood on the busy machine it ran for 0.7 s and waited for a core for 2.4 s, and `publish` averaged 87 ms beside a `commit` of 7 ms.
 The next steps would be to pass replies to each event loop in batches, and to stop reading a heavy account's connections.
+
+### Smaller transactions, and the window after all
+
+Eight shared transactions of 2,048 names put up to 16,384 changes ahead of a new write, in the primary and in the standby's replay. With 256 names, `bench fairness` on an idle machine went from a p99 of 1,528 ms to 192, and 128 names gave 450.
+**That was misleading.** The runs had a steal of 4 to 6, and the generator's four event loops offered only 8,000 to 11,500 edits a second. It now has 16.
+
+A client with a thread for each of 14,000 connections, over 40,000 zones, beside `bench steady`; an idle machine, alternating:
+
+| | Others' p50 / p99, ms | Heavy account, edits/s |
+| --- | --- | --- |
+| 2,048 names (`b32c5827`) | 509 / 1,464; 441 / 1,284; 423 / 1,040 | 23,200; 27,400; 30,200 |
+| 256 names (`66764a0d`) | 290 / 946; 343 / 903; 370 / 1,080 | 21,600; 25,300; 25,200 |
+
+In two of the later runs the write path took 115 ms at the median and the others' replies 340 to 410, so most of the flood waited in shared queues outside it. Which ones was not found: the collector did not pace allocations, and that machine dropped no connection.
+The window above needs no such answer, because it bounds an account in every queue between its request and its reply. It returned with two changes. It counts requests instead of names, which had starved large edits.
+And a queued write leaves it on its event loop, so that it also closes when the loops are the bottleneck.
+
+The idle machine was not available again. These runs had a load average of 57 to 136, at which an API node's threads waited for a core about five times as long as they ran, and they did not alternate:
+
+| | Others' p50 / p99, ms | Heavy account, edits/s |
+| --- | --- | --- |
+| 256 names | 515 / 4,820; 327 / 1,364; 331 / 4,933 | 13,400; 22,900; 8,900 |
+| And the window | 178 / 699; 142 / 349; 145 / 523 | 9,100; 14,300; 9,600, and 17,000 to 47,000 replies of 429 |
+
+No other account was refused. **Neither the 250 ms nor the window's cost to the heavy account on an idle machine is measured.** A flood that is divided among many accounts fills no window, and has only the smaller transactions.
 
 ## Not tried
 

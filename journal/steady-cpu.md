@@ -67,3 +67,37 @@ A build costs PostgreSQL 0.8 ms for about two changes. Over half of its statemen
 
 **The 4 cores are still missed**, and so are 300 µs for a change. At `37039d84`, with the changes to the write path and the edge, `throughput --rate 35k` kept up with one writer and took 404 µs:
 API 114, database 106, edge 96, builders 57, brokers 29 (one run, load average 89).
+
+## The stages again, and what else did not help
+
+An idle machine with 32 AMD EPYC cores. `bench steady --warmup 45 --timed-rate 20 --duration 10`, alternating, on fresh clusters. The later commit has the [check of forwarded writes](overtaken-writes.md), the first two options below, and unrelated features.
+
+| | p50 / p99, ms | Cores |
+| --- | --- | --- |
+| `b32c5827` | 15.4 / 23.6; 14.0 / 20.9; 13.0 / 21.1 | 6.62; 6.07; 5.50 |
+| `66764a0d` | 15.6 / 25.7; 14.3 / 22.8; 14.3 / 23.0 | 6.87; 6.08; 5.92 |
+
+**Nothing was gained, and each pair is slightly worse.** The check's statement adds about 0.2 ms to the lock. The 8.4 to 10 cores of the [previous figures](time-on-one-machine.md) came from a warm-up of 20 s and 250 timed changes a second.
+
+| Stage of `b32c5827`, second run | Write queue | Lock | Commit | Hint | Build | Edge log | The rest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p50, ms | 2.0 | 0.95 | 2.5 | 0.3 | 1.4 | 4.4 | 2.4 |
+| p99, ms | 5.6 | 2.4 | 5.4 | 1.4 | 4.1 | 10.5 | |
+
+The cluster makes 54,000 context switches a second, 215 for each transaction, and runs for about 0.1 ms after each. In profiles of five nodes and the primary's backends, no method stood out:
+sending a wake-up and being woken are the largest leaves everywhere. The change log's append, which flushes nothing, takes 2.4 ms, so the edge log's two flushes are less than half of its stage.
+
+The options were switched within one running cluster, in two windows of 7 s each. Cores exclude the compilers, which used 0.2 to 0.6.
+
+| Option | p50, ms | Cores | Switches/s | Decision |
+| --- | --- | --- | --- | --- |
+| None; the first and the last window | 15.4, 22.8 | 6.05, 6.62 | 54,000, 49,000 | The last was disturbed, so the rows are better compared with each other |
+| Wait 0.4 ms for the other builder's append, and allow 500 appends a second | 14.1, 14.3 | 5.32, 5.55 | 53,000 | Built with 0.5 ms and the old limit in `66764a0d`, and removed after the runs above |
+| Wake the build worker that ran last | 14.7, 14.5 | 5.66, 5.49 | 54,000 | Built in `30558c7f`, and removed with it |
+| No limit on the rate of appends | 14.7, 15.4 | 5.89, 6.18 | 55,000 | Dropped |
+| 40 ms between the builders' polls, and a fifth of the propagation samples | 14.4, 15.7 | 5.58, 5.71 | 53,000 | Dropped |
+| A commit interval of 2.5 ms, and no limit on appends | 13.2, 13.6 | 6.90, 6.95 | 66,000 | Dropped: a fifth more CPU time for 1 ms |
+| Another cluster: one builder, `CompileThresholdScaling=0.2` and compact object headers | 14.5, 15.1 | 4.98, 5.15 | 47,000 | Dropped: it limits a shard to one builder, and still misses both targets |
+
+The remaining timers thus trade one target for the other. Both need fewer hops: the [roots' log](root-log.md) saves 2 ms and 0.6 cores, and one process for the writer and the builder would save two more wake-ups.
+[One event record](commit-hints.md#one-event-record) and [time partitions](write-round-trips.md#time-partitions-of-changes) were not built, for the reasons measured there. The AOT cache's profiles and the cost at saturation were not measured again.
