@@ -251,7 +251,8 @@ public final class ApiCommand implements Callable<Integer> {
             new ExplainRoutes(settingsWriter, zones),
             new AccountRoutes(accounts, authenticator, revocations, zones),
             new AccountLimitRoutes(accounts, authenticator, database),
-            new OperationsRoutes(nodeOptions.getName(), writer, lagReader, database, store));
+            new OperationsRoutes(
+                nodeOptions.getName(), writer, lagReader, database, store, cipher));
     new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds(peers::isOutage);
     ApiServer server =
         node.closeOnShutdown(

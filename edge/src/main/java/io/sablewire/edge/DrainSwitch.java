@@ -3,6 +3,7 @@ package io.sablewire.edge;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.sablewire.edge.rpc.Calls;
+import io.sablewire.runtime.Token;
 import io.sablewire.store.proto.DrainGrpc;
 import io.sablewire.store.proto.StoreRpc.DrainReply;
 import io.sablewire.store.proto.StoreRpc.DrainRequest;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,11 +27,14 @@ final class DrainSwitch extends DrainGrpc.DrainImplBase {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private final String nodeName;
+  private final @Nullable Token token;
   private final Path directory;
   private final Path file;
   private volatile boolean isDrained;
 
-  DrainSwitch(String nodeName, Path dataDirectory) {
+  /** Without {@code token}, the node refuses every request. */
+  DrainSwitch(String nodeName, @Nullable Token token, Path dataDirectory) {
+    this.token = token;
     this.nodeName = nodeName;
     directory = dataDirectory;
     file = dataDirectory.resolve("drained");
@@ -59,6 +64,14 @@ final class DrainSwitch extends DrainGrpc.DrainImplBase {
     if (!request.getName().equals(nodeName)) {
       throw Status.FAILED_PRECONDITION
           .withDescription("The node at this address has name=" + nodeName)
+          .asRuntimeException();
+    }
+    if (token == null || request.getTokensList().stream().noneMatch(token::matches)) {
+      throw Status.PERMISSION_DENIED
+          .withDescription(
+              token == null
+                  ? "The node has no --drain-token-file"
+                  : "The request lacks the token in the node's --drain-token-file")
           .asRuntimeException();
     }
     try (FileChannel directoryChannel = FileChannel.open(directory)) {

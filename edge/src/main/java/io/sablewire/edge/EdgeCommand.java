@@ -81,7 +81,8 @@ public final class EdgeCommand implements Callable<Integer> {
   private void startNode(Node node) throws IOException, InterruptedException {
     StoreTransport transport = StoreTransport.fromOptions(nodeOptions);
     Path directory = lockDataDirectory(node);
-    DrainSwitch drainSwitch = new DrainSwitch(nodeOptions.getName(), directory);
+    DrainSwitch drainSwitch =
+        new DrainSwitch(nodeOptions.getName(), options.readDrainToken(), directory);
     node.addReadinessCheck(Node.UNDRAINED_CHECK, () -> !drainSwitch.isDrained());
     node.startThread("drain-switch", drainSwitch::runPolls);
     node.setStopDelay(Duration.ofSeconds(options.stopDelaySeconds));

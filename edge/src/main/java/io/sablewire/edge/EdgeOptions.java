@@ -6,6 +6,7 @@ import com.google.common.net.InetAddresses;
 import io.sablewire.edge.dns.ResponseRateLimiter;
 import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.IpNetwork;
+import io.sablewire.runtime.Token;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.runtime.dns.DnsServerLimits;
 import java.nio.file.Path;
@@ -142,6 +143,12 @@ final class EdgeOptions {
           "Networks without a response rate limit, or 'none'. Default: 127.0.0.0/8,::1/128.")
   List<String> rateLimitExemptNetworks = List.of("127.0.0.0/8", "::1/128");
 
+  @Option(
+      names = "--drain-token-file",
+      paramLabel = "FILE",
+      description = "File of this node's own token, without which it refuses 'sites drain'.")
+  @Nullable Path drainTokenFile;
+
   // With the 10 s of the shutdown, the default fits the launcher's 30 s and the units' 40 s.
   @Option(
       names = "--stop-delay-seconds",
@@ -179,6 +186,10 @@ final class EdgeOptions {
     if (value < minimum) {
       throw new UsageException("%s=%d must be at least %d", flag, value, minimum);
     }
+  }
+
+  @Nullable Token readDrainToken() {
+    return drainTokenFile == null ? null : Token.read("--drain-token-file", drainTokenFile);
   }
 
   ResponseRateLimiter createRateLimiter() {

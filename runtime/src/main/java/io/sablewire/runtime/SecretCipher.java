@@ -130,6 +130,11 @@ public final class SecretCipher {
         .collect(Collectors.joining());
   }
 
+  /** Returns, for each key in order, the token that drains the edge node {@code nodeName} alone. */
+  public List<Token> deriveDrainTokens(String nodeName) {
+    return deriveSecrets("drain:" + nodeName).stream().map(HEX::formatHex).map(Token::new).toList();
+  }
+
   /** Returns, for each key in order, the SHA-256 hash of the text {@code purpose:KEY}. */
   public List<byte[]> deriveSecrets(String purpose) {
     return keysById.values().stream()

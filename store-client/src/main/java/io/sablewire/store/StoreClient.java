@@ -344,7 +344,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
   }
 
   /** Drains or undrains {@code site} at its store address, and throws unless it confirms that. */
-  public void setDrained(Site site, boolean isDrained) {
+  public void setDrained(Site site, boolean isDrained, List<Token> drainTokens) {
     ManagedChannel channel =
         monitor.getTransport().openChannel(HostAndPort.fromString(site.getAddress()));
     try {
@@ -355,6 +355,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
                   DrainRequest.newBuilder()
                       .setName(site.getName())
                       .setIsDrained(isDrained)
+                      .addAllTokens(drainTokens.stream().map(Token::value).toList())
                       .build());
     } catch (StatusRuntimeException e) {
       throw new StoreUnavailableException(

@@ -2,15 +2,24 @@ package io.sablewire.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.HostAndPort;
+import io.grpc.ManagedChannel;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.launcher.node.NodeProcess;
+import io.sablewire.launcher.node.Secret;
+import io.sablewire.runtime.Token;
+import io.sablewire.store.StoreTransport;
+import io.sablewire.store.proto.DrainGrpc;
+import io.sablewire.store.proto.StoreRpc.DrainRequest;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.EDNSOption;
@@ -31,6 +40,7 @@ final class DrainSiteTest {
       String domain = TestCluster.createDomainName();
       cluster.runSablewire("zones", "create", domain, "--status=active").requireOutput();
       waitUntilListed(cluster, List.of(0.0, 0.0));
+      assertRelayCannotDrainRoot(cluster);
       cluster.runSablewire("sites", "drain", RELAY).requireOutput();
       assertThat(checkReadiness(cluster).status()).isEqualTo(503);
       waitUntilListed(cluster, List.of(0.0, 1.0));
@@ -55,6 +65,32 @@ final class DrainSiteTest {
       cluster.runSablewire("zones", "create", laterDomain, "--status=active").requireOutput();
       waitUntilAnswered(cluster, laterDomain);
       cluster.killNode(RELAY);
+    }
+  }
+
+  private static void assertRelayCannotDrainRoot(TestCluster cluster) throws IOException {
+    Path relayDirectory = cluster.getContext(RELAY).getDirectory();
+    Token clusterToken = new Token(Secret.CLUSTER_TOKEN.readValue(relayDirectory));
+    DrainRequest request =
+        DrainRequest.newBuilder()
+            .setName("edge-1")
+            .setIsDrained(true)
+            .addTokens(clusterToken.value())
+            .addTokens(Files.readString(relayDirectory.resolve("drain-token")).strip())
+            .build();
+    ManagedChannel channel =
+        new StoreTransport(clusterToken, null)
+            .openChannel(
+                HostAndPort.fromString(cluster.getContext("edge-1").node().formatAddress("store")));
+    try {
+      assertThatThrownBy(
+              () ->
+                  DrainGrpc.newBlockingStub(channel)
+                      .withDeadlineAfter(TestCluster.TIMEOUT)
+                      .setDrained(request))
+          .hasMessageStartingWith("PERMISSION_DENIED");
+    } finally {
+      channel.shutdownNow();
     }
   }
 

@@ -8,6 +8,7 @@ import io.sablewire.api.http.ApiResponse;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
 import io.sablewire.core.plan.ScopeKind;
+import io.sablewire.runtime.SecretCipher;
 import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreUnavailableException;
@@ -61,18 +62,21 @@ public final class OperationsRoutes implements RouteGroup {
   private final PartitionLagReader lagReader;
   private final ZoneDatabase database;
   private final StoreClient store;
+  private final SecretCipher cipher;
 
   public OperationsRoutes(
       String nodeName,
       PropagationSampler sampler,
       PartitionLagReader lagReader,
       ZoneDatabase database,
-      StoreClient store) {
+      StoreClient store,
+      SecretCipher cipher) {
     this.database = database;
     this.nodeName = nodeName;
     this.sampler = sampler;
     this.lagReader = lagReader;
     this.store = store;
+    this.cipher = cipher;
   }
 
   /** Exports the view of the edge nodes, so that alerts need no scrape of a distant site. */
@@ -178,7 +182,7 @@ public final class OperationsRoutes implements RouteGroup {
     request.parseOptionalBody();
     String name = request.getPathParameter("name");
     try {
-      store.setDrained(findSite(name), isDrained);
+      store.setDrained(findSite(name), isDrained, cipher.deriveDrainTokens(name));
     } catch (StoreUnavailableException e) {
       throw new ApiException(503, String.valueOf(e.getMessage()));
     }

@@ -98,6 +98,10 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
     if (node.role() == Role.EDGE) {
       flags.put("data-directory", context.getDataDirectory());
       flags.put("dnssec-key-file", context.resolveFile(EncryptionKeyFile.DNSSEC_FILE_NAME));
+      Path drainTokenFile = context.resolveFile(EncryptionKeyFile.DRAIN_TOKEN_FILE_NAME);
+      if (Files.exists(drainTokenFile)) {
+        flags.put("drain-token-file", drainTokenFile);
+      }
       flags.put("dns-listen", node.formatAddress("dns"));
       if (node.host().equals(ClusterLayout.LOOPBACK_HOST)) {
         flags.put("stop-delay-seconds", 3);

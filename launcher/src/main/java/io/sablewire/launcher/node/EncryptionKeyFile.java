@@ -21,6 +21,9 @@ public final class EncryptionKeyFile {
   /** The derived keys that edge nodes get, which decrypt DNSSEC keys and no TSIG secret. */
   static final String DNSSEC_FILE_NAME = "dnssec-key";
 
+  /** The token that drains one edge node, and that no other edge node can derive. */
+  static final String DRAIN_TOKEN_FILE_NAME = "drain-token";
+
   private EncryptionKeyFile() {}
 
   /** Creates the file in {@code secrets} if it is new, and copies it to the nodes that need it. */
@@ -49,10 +52,14 @@ public final class EncryptionKeyFile {
     for (Path copy : copies) {
       PrivateFiles.write(copy, Files.readString(source));
     }
-    String dnssecKeys = SecretCipher.readKeyFile(source).formatDnssecKeyFile();
+    SecretCipher cipher = SecretCipher.readKeyFile(source);
+    String dnssecKeys = cipher.formatDnssecKeyFile();
     for (NodeSpec node : nodes) {
       if (node.role() == Role.EDGE) {
         PrivateFiles.write(resolveDirectory.apply(node).resolve(DNSSEC_FILE_NAME), dnssecKeys);
+        PrivateFiles.write(
+            resolveDirectory.apply(node).resolve(DRAIN_TOKEN_FILE_NAME),
+            cipher.deriveDrainTokens(node.name()).getFirst().value() + "\n");
       }
     }
   }
