@@ -6,9 +6,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.io.ByteSource;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.sablewire.runtime.CoalescingTlsEngine;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -26,18 +29,20 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -48,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class HttpTransport implements AutoCloseable {
   static final ObjectMapper JSON = new ObjectMapper();
 
-  private static final long NODE_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_PING_MILLIS = 1000;
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int CLOSE_TIMEOUT_MILLIS = 5_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 30;
@@ -75,8 +80,8 @@ final class HttpTransport implements AutoCloseable {
   private final ClientOptions options;
   private final List<EventLoop> eventLoops = new ArrayList<>();
   private final AtomicInteger requestCount = new AtomicInteger();
-  // A node is skipped until this System.nanoTime() value, unless all nodes are.
-  private final AtomicLongArray backoffEndNanos;
+  private final NodeSelector nodes;
+  private final Set<HttpConnection> pingedConnections = ConcurrentHashMap.newKeySet();
 
   /** The node of the last reply or transfer. */
   private volatile int lastNodeIndex;
@@ -92,10 +97,7 @@ final class HttpTransport implements AutoCloseable {
     this.nodeUrls = List.copyOf(nodeUrls);
     this.authorization = "Bearer " + token;
     this.options = options;
-    backoffEndNanos = new AtomicLongArray(nodeUrls.size());
-    for (int i = 0; i < nodeUrls.size(); i++) {
-      backoffEndNanos.set(i, System.nanoTime());
-    }
+    nodes = new NodeSelector(nodeUrls.size(), Ticker.systemTicker());
     VertxOptions vertxOptions =
         new VertxOptions()
             .setEventLoopPoolSize(1)
@@ -168,7 +170,7 @@ final class HttpTransport implements AutoCloseable {
         }
         return response;
       }
-      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(NODE_BACKOFF_NANOS));
+      Uninterruptibles.sleepUninterruptibly(NodeSelector.BACKOFF);
     }
   }
 
@@ -240,7 +242,7 @@ final class HttpTransport implements AutoCloseable {
     Throwable failure = null;
     int firstIndex = options.balancesRequests() ? attempt : lastNodeIndex + Math.min(attempt, 1);
     for (int i = 0; i < nodeUrls.size(); i++) {
-      int nodeIndex = selectNode(firstIndex + i);
+      int nodeIndex = nodes.selectNode(firstIndex + i);
       Future<HttpClientRequest> connection =
           eventLoops.getFirst().client().request(createRequestOptions(request, null, nodeIndex));
       connection.otherwiseEmpty().await();
@@ -286,15 +288,16 @@ final class HttpTransport implements AutoCloseable {
     return new UUID(highBits, Long.MIN_VALUE | (random.nextLong() ^ KEY_SALT) >>> 2).toString();
   }
 
-  private int selectNode(int preferredIndex) {
-    long now = System.nanoTime();
-    for (int i = 0; i < nodeUrls.size(); i++) {
-      int index = (preferredIndex + i) % nodeUrls.size();
-      if (now - backoffEndNanos.get(index) >= 0) {
-        return index;
-      }
+  /**
+   * A normal close waits for the queued writes. The streams end first, because each failed write
+   * would otherwise visit all of them, which blocks the event loop for seconds.
+   */
+  private static void abortConnection(HttpConnection connection) {
+    ChannelHandlerContext context = ((ConnectionBase) connection).channelHandlerContext();
+    if (context.handler() instanceof Http2ConnectionHandler handler) {
+      var _ = handler.connection().close(context.newPromise());
     }
-    return preferredIndex % nodeUrls.size();
+    var _ = context.close();
   }
 
   private static Future<ApiResponse> readResponse(
@@ -352,7 +355,7 @@ final class HttpTransport implements AutoCloseable {
     void startAttempt() {
       attemptCount++;
       attemptStartNanos = System.nanoTime();
-      nodeIndex = selectNode(nodeIndex);
+      nodeIndex = nodes.selectNode(nodeIndex);
       Future.succeededFuture()
           .compose(
               _ -> selectClient().request(createRequestOptions(request, idempotencyKey, nodeIndex)))
@@ -360,16 +363,19 @@ final class HttpTransport implements AutoCloseable {
           .onSuccess(
               httpRequest ->
                   httpRequest
-                      .idleTimeout(options.attemptTimeout().toMillis())
                       .send(Buffer.buffer(body))
+                      // Vert.x reports its idle timeout only once it has written the stream's
+                      // reset.
+                      .timeout(options.attemptTimeout().toMillis(), MILLISECONDS)
                       .compose(
-                          response -> // The idle timeout ends with the reply's headers.
-                          readResponse(response, mayHaveDuplicate)
+                          response ->
+                              readResponse(response, mayHaveDuplicate)
                                   .timeout(options.attemptTimeout().toMillis(), MILLISECONDS))
                       .onSuccess(this::handleResponse)
                       .onFailure(
                           cause -> {
-                            closeIfSilent(httpRequest.connection());
+                            httpRequest.reset();
+                            closeIfSilent(httpRequest);
                             handleNodeFailure(true, null, cause);
                           }));
     }
@@ -381,11 +387,24 @@ final class HttpTransport implements AutoCloseable {
           : eventLoop.client();
     }
 
-    /** A timeout ends only its stream, but a connection without any reply may be cut off. */
-    private void closeIfSilent(HttpConnection connection) {
+    /**
+     * A timeout ends only its stream, but a connection without any reply may be cut off. During a
+     * failover it is not, and closing it would fail all its newer requests too.
+     */
+    private void closeIfSilent(HttpClientRequest failed) {
+      HttpConnection connection = failed.connection();
       long silenceNanos = System.nanoTime() - eventLoop.replyNanos().get(nodeIndex);
-      if (silenceNanos >= options.attemptTimeout().toNanos()) {
+      if (silenceNanos < options.attemptTimeout().toNanos()) {
+        return;
+      }
+      if (failed.version() != HttpVersion.HTTP_2) {
         connection.close();
+      } else if (pingedConnections.add(connection)) {
+        connection
+            .ping(Buffer.buffer().appendLong(0))
+            .timeout(Math.min(MAX_PING_MILLIS, options.attemptTimeout().toMillis()), MILLISECONDS)
+            .onFailure(_ -> abortConnection(connection))
+            .onComplete(_ -> pingedConnections.remove(connection));
       }
     }
 
@@ -394,9 +413,10 @@ final class HttpTransport implements AutoCloseable {
       lastNodeIndex = nodeIndex;
       if (response.status() >= 500) {
         handleNodeFailure(true, response, null);
-      } else if (response.status() != 429
-          || !options.retriesOverload()
-          || !retryAfterOverload(response)) {
+        return;
+      }
+      nodes.recordReply(nodeIndex);
+      if (response.status() != 429 || !options.retriesOverload() || !retryAfterOverload(response)) {
         // A refusal does not use up the key, so an earlier attempt may still take effect.
         result.complete(
             hasUnknownOutcome && !response.isSuccess()
@@ -415,9 +435,12 @@ final class HttpTransport implements AutoCloseable {
     private void handleNodeFailure(
         boolean wasSent, @Nullable ApiResponse response, @Nullable Throwable cause) {
       URI url = nodeUrls.get(nodeIndex);
-      // A silent node would otherwise cost every other request of a command its timeout.
-      long silenceNanos = response == null ? System.nanoTime() - attemptStartNanos : 0;
-      backoffEndNanos.set(nodeIndex++, System.nanoTime() + NODE_BACKOFF_NANOS + silenceNanos);
+      if (response == null) {
+        nodes.recordSilence(nodeIndex, attemptStartNanos);
+      } else {
+        nodes.recordError(nodeIndex);
+      }
+      nodeIndex++;
       boolean isUnknownWrite = wasSent && !request.method().equals("GET");
       hasUnknownOutcome |= isUnknownWrite;
       boolean mayDuplicate = isUnknownWrite && idempotencyKey == null;
