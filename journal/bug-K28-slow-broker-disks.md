@@ -13,7 +13,7 @@ of a broker, one at a time, and holds its file writes behind them. Ten timed edi
 
 The follower's rejoining caused no delay above 1.5 s. Before the all-disk faults below, no broker had raised a false alarm.
 
-## All disks: open
+## All disks
 
 In every run, no edit was served during the 25 s of the fault.
 
@@ -27,5 +27,27 @@ In every run, no edit was served during the 25 s of the fault.
 | 170 | That, and the long timeouts | 25.1 | 101 | Writes are saved within 9 s. The roots' appends time out and are sent again |
 
 **Wrong guess:** that the isolation is the cause. It is one of three. The controllers' timeouts are too short for such flushes, and so is the clients' request timeout of 1.2 s, after which each repeated
-append costs another flush. Those timeouts are what keeps the failure of one broker within its limits. A fix needs timeouts that follow the speed of all disks, which brokers do not tell each other; it was not built.
-`DegradedBrokerTest.keepsItsConnectionsIfNoBrokerHasAFasterDisk` is the expected failure. It shows only the isolation, because the rest needs a slow file system.
+append costs another flush. Those timeouts are what keeps the failure of one broker within its limits. A fix needs timeouts that follow the speed of all disks, which brokers do not tell each other.
+
+## Timeouts that follow the median disk
+
+Brokers and nodes ask every broker for its probe's flush time, five times a second. While more than half are slow, ten of Kafka's timeouts are multiplied by the median time over 50 ms, up to 16, and no broker isolates itself.
+
+| Option | Verdict |
+| --- | --- |
+| Each broker scales by its own disk | Not built. Clients would not know, and one slow disk must keep the short timeouts |
+| A slower clock for Kafka | Not built. It is also the clock of the records' timestamps |
+| Ask through Kafka's protocol | Not built. It has no such request, and its threads wait for the disk |
+| A datagram to the client port, and patched reads of the timeouts | Built. Without replies, nothing changes |
+
+`--small --brokers 3` in the test network, ten edits a second, one run each at load averages of 27 to 57:
+
+| Flush, ms | Disks | Before | Slowest edit until visible, s | Typical, s |
+| --- | --- | --- | --- | --- |
+| 170, for 30 s | All | None in 20 s, and failed writes | 3.8 | 2 to 3 |
+| 450, for 40 s | All | None in 25 s, above | 12.3 | 5 to 8 |
+| 450, for 20 s, writes not held | All | | 8.1 | 5 |
+| 450, for 14 s | Two | | 12.3 | |
+
+Every write was saved. The last column is the slowest edit of most 2 s intervals. At 450 ms the limit of 5 s is still missed: an append needs two flushes in a row, each behind the controller's. Higher rates and real disks were not run.
+**Cost:** while most disks are slow, a broker's or builder's failure is noticed up to 16 times later.

@@ -6,7 +6,9 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
 import java.lang.invoke.MethodHandles;
+import java.util.function.Predicate;
 
 /** Patches classes of Kafka's client library. */
 final class KafkaClasses {
@@ -18,12 +20,23 @@ final class KafkaClasses {
    */
   static void patchClass(Class<?> packageMember, String simpleName, CodeTransform transform)
       throws IOException, IllegalAccessException {
+    patchMethods(packageMember, simpleName, _ -> true, transform);
+  }
+
+  /** Like {@link #patchClass}, for the methods that match {@code filter}. */
+  static void patchMethods(
+      Class<?> packageMember,
+      String simpleName,
+      Predicate<MethodModel> filter,
+      CodeTransform transform)
+      throws IOException, IllegalAccessException {
     String resource =
         "%s/%s.class".formatted(packageMember.getPackageName().replace('.', '/'), simpleName);
     ClassModel original =
         ClassFile.of().parse(Resources.toByteArray(Resources.getResource(resource)));
     byte[] patched =
-        ClassFile.of().transformClass(original, ClassTransform.transformingMethodBodies(transform));
+        ClassFile.of()
+            .transformClass(original, ClassTransform.transformingMethodBodies(filter, transform));
     MethodHandles.privateLookupIn(packageMember, MethodHandles.lookup()).defineClass(patched);
   }
 }

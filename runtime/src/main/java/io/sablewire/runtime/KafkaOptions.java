@@ -1,5 +1,7 @@
 package io.sablewire.runtime;
 
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,9 +154,23 @@ public final class KafkaOptions {
     BrokerLinkMonitor monitor = new BrokerLinkMonitor(this);
     if (movesLeaders) {
       node.startThread("broker-links", monitor::watchLinks);
+      node.startThread("broker-disks", createDiskPoller()::runPolls);
     }
     node.watchBrokerCertificates(new BrokerCertificates(createAdminProperties("certificates")));
     return monitor;
+  }
+
+  /** Returns a poller of the brokers in {@code --kafka-bootstrap}. */
+  public BrokerDisks createDiskPoller() {
+    String servers =
+        createAdminProperties("disks").getProperty(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
+    return new BrokerDisks(
+        Splitter.on(',')
+            .trimResults()
+            .omitEmptyStrings()
+            .splitToStream(servers)
+            .map(server -> HostAndPort.fromParts(Utils.getHost(server), Utils.getPort(server)))
+            .toList());
   }
 
   /** Does nothing without {@code --kafka-move-leaders} and a declared {@link LocalSite}. */

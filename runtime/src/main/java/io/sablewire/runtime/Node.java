@@ -81,6 +81,7 @@ public final class Node implements AutoCloseable {
     SLF4JBridgeHandler.install();
     KafkaClock.installClock();
     BoundedRecords.installLimit();
+    KafkaTimeouts.patchClients();
     Thread.setDefaultUncaughtExceptionHandler(Node::haltAfterUncaught);
     Node node = new Node(options);
     Runtime.getRuntime().addShutdownHook(new Thread(node::closeWithTimeout, "shutdown"));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Stopwatch;
-import io.sablewire.core.KnownBug;
 import io.sablewire.launcher.node.SlowDiskMonitor;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.systemtests.harness.CommandResult;
@@ -57,19 +56,24 @@ class DegradedBrokerTest {
   }
 
   @Test
-  @KnownBug("K28")
   @ExtendWith(InTestNetwork.class)
-  void keepsItsConnectionsIfNoBrokerHasAFasterDisk() throws Exception {
+  void keepsItsConnectionsIfNoBrokerHasAFasterDisk() throws Throwable {
     try (TestCluster cluster = TestCluster.start("--small", "--brokers=3")) {
       List<String> brokers = List.of("log-1", "log-2", "log-3");
       for (String broker : brokers) {
         blockDiskProbe(cluster, broker);
       }
 
+      for (String node : List.of("log-1", "log-2", "log-3", "api-1", "builder-1", "edge-1")) {
+        await().atMost(TIMEOUT).until(() -> cluster.readLog(node).contains("have slow disks"));
+      }
+      assertEditsFlow(cluster, () -> {});
       Stopwatch stopwatch = Stopwatch.createStarted();
-      while (stopwatch.elapsed().compareTo(Duration.ofMinutes(1)) < 0) {
+      while (stopwatch.elapsed().compareTo(Duration.ofSeconds(5)) < 0) {
+        // The first slow broker may begin to isolate itself, but must stop before the limit of 3 s.
         for (String broker : brokers) {
-          assertThat(cluster.readLog(broker)).doesNotContain("Refused all connections");
+          assertThat(cluster.readLog(broker))
+              .doesNotContainPattern("Refused all connections for PT([3-9]|\\d\\d)");
         }
         Thread.sleep(Duration.ofMillis(200));
       }

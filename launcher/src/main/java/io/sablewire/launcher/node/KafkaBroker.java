@@ -1,6 +1,7 @@
 package io.sablewire.launcher.node;
 
 import io.sablewire.runtime.KafkaOptions;
+import io.sablewire.runtime.KafkaTimeouts;
 import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,11 +24,12 @@ public final class KafkaBroker {
    * name.
    */
   public static void main(String[] arguments)
-      throws IOException, IllegalAccessException, InterruptedException, ExecutionException {
+      throws IOException, ReflectiveOperationException, InterruptedException, ExecutionException {
     Path topicDirectory = Path.of(arguments[1]);
     FullDiskRestart restart = new FullDiskRestart(topicDirectory);
     restart.waitForFreeSpace();
     restart.installExitProcedures();
+    KafkaTimeouts.patchBroker();
     KafkaPatches.deferIndexFlushes();
     KafkaPatches.checkBatchHeaders();
     CriticalThreads.startThread(
@@ -71,7 +73,11 @@ public final class KafkaBroker {
           "damaged-batches",
           () -> BatchHeaders.moveDamagedPartitions(options, context.node().number()));
       if (layout.hasSeveralHosts()) {
-        new SlowDiskMonitor(context.getDataDirectory()).startThreads();
+        new SlowDiskMonitor(context.getDataDirectory())
+            .startThreads(
+                context.node(),
+                KafkaDriver.createClientOptions(context, layout.findNodes(Role.LOG))
+                    .createDiskPoller());
         new QuorumMonitor(context.node().findPort("client")).startThread();
       }
     }

@@ -1,5 +1,6 @@
 package io.sablewire.launcher.node;
 
+import io.sablewire.runtime.KafkaTimeouts;
 import io.sablewire.runtime.Timeouts;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -31,6 +32,7 @@ final class QuorumMonitor {
   private void disconnectClients() {
     long offset = BrokerMetrics.readMetadataOffset();
     if (offset >= 0
+        && KafkaTimeouts.getFactor() == 1
         && ProcessSockets.shutDownAll(port -> port == clientPort) > 0
         && offset != reportedOffset) {
       reportedOffset = offset;
