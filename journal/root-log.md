@@ -103,9 +103,9 @@ Slow disks were only simulated. No run had separate machines, a power loss, or m
 With it as the default, `NodeCrashTest`, `PartitionTest`, `FullEdgeDiskTest`, `RetireSiteTest`, `PinnedStatusTest` and `BuilderTest` passed. What remains to make it the default for three or more roots:
 
 1. Decide that changes may need two of three roots, and that a restarted root may wait for a third that is down, as brokers and database nodes do. Until then it answers no queries, and relays that restart meanwhile get no barrier.
-   A `disk-is-current` file would give an operator the same way out as there.
+   A `disk-is-current` file gives an operator the same way out as there. In 4,000 seeds with such an operator the simulation had no violation, and it finds one when an old disk is confirmed.
 2. `DigestTieTest` failed because it stops one of two roots, and `DataAgeTest` because it kills the broker. From their code, `AppendFailoverTest`, `CutOffRootTest`, `EdgeTreeTest`, `ImageTreeTest`,
    `LostEdgeLogTest`, `LostRootsTest`, `StoreAvailabilityTest` and the checker's `retention` fault also assume Kafka or one root. They were not run with it.
 3. The switch stops all roots at once, where upgrades otherwise go one host at a time. Adding a root stops changes until all have restarted; a further root could instead read its peers without a vote.
-4. A root that is started without the flag on an empty disk reads Kafka's outdated log. Only one that has `log/` refuses.
+4. A root that is started without the flag on an empty disk now asks the other roots, and exits if one has the flag. It still reads Kafka's outdated log if it reaches none, or on a disk from before the switch.
 5. Removing Kafka's edge log, which would make the system smaller, needs an answer for one and two roots. Until then the switch adds about 2,000 lines. A root also stores each frame twice, in the log and in its frame cache.

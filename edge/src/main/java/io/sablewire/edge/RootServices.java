@@ -3,6 +3,7 @@ package io.sablewire.edge;
 import com.google.common.net.HostAndPort;
 import io.grpc.BindableService;
 import io.sablewire.edge.log.RootLog;
+import io.sablewire.edge.log.RootLogCheck;
 import io.sablewire.edge.replica.CachedFrameReplay;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replication.DigestCoordinator;
@@ -22,6 +23,7 @@ import io.sablewire.edge.replication.Upstream;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.runtime.Node;
+import io.sablewire.runtime.Token;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.store.AppendOptions;
 import io.sablewire.store.ClusterMonitor;
@@ -68,6 +70,10 @@ record RootServices(
   }
 
   private Upstream connectToKafka(KafkaOptions kafka) throws InterruptedException {
+    Token appendToken = appendOptions.readToken();
+    if (store.getAppliedPosition().getPosition() == 0 && appendToken != null) {
+      RootLogCheck.refuseMembers(listOtherRoots(), transport, appendToken);
+    }
     ClusterMonitor peers = watchPeers();
     startTopicSetup(kafka);
     kafka.startLinkMonitor(node);
@@ -115,12 +121,17 @@ record RootServices(
     return new RootLogUpstream(log, peers, options.peers, status, metrics);
   }
 
+  private List<HostAndPort> listOtherRoots() {
+    return options.peers.stream()
+        .filter(peer -> !peer.equals(options.getAdvertisedAddress()))
+        .toList();
+  }
+
   private ClusterMonitor watchPeers() {
     HostAndPort address = options.getAdvertisedAddress();
-    List<HostAndPort> otherRoots =
-        options.peers.stream().filter(peer -> !peer.equals(address)).toList();
     Site self = Site.newBuilder().setName(name).setAddress(address.toString()).build();
-    ClusterMonitor peers = node.closeOnShutdown(new ClusterMonitor(otherRoots, transport, self));
+    ClusterMonitor peers =
+        node.closeOnShutdown(new ClusterMonitor(listOtherRoots(), transport, self));
     SiteFile siteFile =
         new SiteFile(options.dataDirectory.resolve("sites"), subtree, options.peers);
     boolean isLoaded = siteFile.tryLoadSites();

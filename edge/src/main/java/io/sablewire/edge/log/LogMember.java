@@ -116,6 +116,18 @@ final class LogMember {
     return recoveredEnd == null ? requireNonNull(recovery).listMissingPeers() : new int[0];
   }
 
+  /**
+   * Ends the first recovery without the missing replies. The storage must hold all that this member
+   * has ever promised and acknowledged, as plain Raft assumes.
+   */
+  void trustStorage() {
+    if (recoveredEnd == null) {
+      recoveredEnd = storage.getEnd();
+      recovery = null;
+      scheduleElection(0);
+    }
+  }
+
   /** Returns how long ago the commit position was about the log's end; -1 if that is unknown. */
   long getCommitAgeNanos() {
     long nowNanos = nanoClock.getAsLong();

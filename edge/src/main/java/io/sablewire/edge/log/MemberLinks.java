@@ -82,6 +82,12 @@ final class MemberLinks extends RootLogGrpc.RootLogImplBase implements AutoClose
             index -> peers.put(index, new Peer(index, transport.openChannel(members.get(index)))));
   }
 
+  @Override
+  public void ping(MemberMessage request, StreamObserver<MemberMessage> replies) {
+    replies.onNext(request);
+    replies.onCompleted();
+  }
+
   /** Drops {@code message} if there is no stream for it. */
   void sendMessage(int peerIndex, MemberMessage.Builder message) {
     Peer peer = requireNonNull(peers.get(peerIndex));

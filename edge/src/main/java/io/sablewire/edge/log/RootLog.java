@@ -16,6 +16,7 @@ import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.proto.RootLogRpc.MemberMessage;
 import io.sablewire.store.proto.RootLogRpc.TermEntry;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
+import java.io.File;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -54,6 +55,7 @@ public final class RootLog implements AutoCloseable {
   }
 
   private final Path directory;
+  private final File confirmationFile;
   private final List<HostAndPort> members;
   private final MemberSettings settings;
   private final Token appendToken;
@@ -78,6 +80,7 @@ public final class RootLog implements AutoCloseable {
       StoreTransport transport,
       Token appendToken) {
     this.directory = directory;
+    confirmationFile = directory.resolveSibling("disk-is-current").toFile();
     this.appendToken = appendToken;
     members =
         roots.isEmpty()
@@ -159,8 +162,15 @@ public final class RootLog implements AutoCloseable {
             System::nanoTime,
             new SplittableRandom(new SecureRandom().nextLong()),
             this::createFirstFrame);
+    // A file from before this start may be part of an old disk.
+    boolean acceptsConfirmation = !confirmationFile.exists() || confirmationFile.delete();
     long route = -1;
     while (true) {
+      if (acceptsConfirmation
+          && member.listAwaitedPeers().length > 0
+          && confirmationFile.delete()) {
+        handleConfirmation(member, storage);
+      }
       links.maintainStreams();
       handleMessages(member);
       if (member.getLeaderIndex() == settings.index() && leaderIndex == settings.index()) {
@@ -183,6 +193,15 @@ public final class RootLog implements AutoCloseable {
       long waitNanos = leaderIndex == LogMember.NO_LEADER ? TICK_NANOS : writer.computeWaitNanos();
       var _ = wakeUps.tryAcquire(Math.min(waitNanos, TICK_NANOS), TimeUnit.NANOSECONDS);
       wakeUps.drainPermits();
+    }
+  }
+
+  private void handleConfirmation(LogMember member, LogStorage storage) {
+    if (storage.getPromisedTerm() == 0) {
+      LOG.error("Ignoring file={}, because this root's log is empty", confirmationFile);
+    } else {
+      LOG.warn("Continuing without the other roots, because of file={}", confirmationFile);
+      member.trustStorage();
     }
   }
 
@@ -222,8 +241,10 @@ public final class RootLog implements AutoCloseable {
       int[] awaitedPeers = member.listAwaitedPeers();
       if (awaitedPeers.length > 0) {
         LOG.warn(
-            "Waiting for roots={} to confirm the edge log. Start them, if need be with empty disks",
-            Arrays.stream(awaitedPeers).mapToObj(members::get).toList());
+            "Waiting for roots={} to confirm the edge log. Start them, if need be with empty disks."
+                + " If this disk certainly is no old copy, you can instead create file={}",
+            Arrays.stream(awaitedPeers).mapToObj(members::get).toList(),
+            confirmationFile);
       }
     }
   }

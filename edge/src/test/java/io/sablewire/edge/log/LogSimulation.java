@@ -44,7 +44,9 @@ final class LogSimulation {
     SESSIONS_NEVER_END,
     VOTES_IGNORE_LOGS,
     /** A crash undoes the last sync. */
-    SYNC_IS_DELAYED
+    SYNC_IS_DELAYED,
+    /** The operator also confirms a disk that is old or empty. */
+    OLD_DISK_IS_CONFIRMED
   }
 
   private record Event(long time, long sequence, Runnable action) {}
@@ -78,6 +80,8 @@ final class LogSimulation {
   private final long[][] holdEndTimes;
   // The node that makes most proposals, if any.
   private final @Nullable Node busyNode;
+  // Whether an operator confirms the current disks of waiting members.
+  private final boolean hasOperator;
   private final int lossPercent;
   private final int meanFaultGap;
   private long now;
@@ -91,6 +95,11 @@ final class LogSimulation {
   private long damagedFrameCount;
 
   LogSimulation(long seed, int memberCount, PlantedBug bug) {
+    this(seed, memberCount, bug, bug == PlantedBug.OLD_DISK_IS_CONFIRMED);
+  }
+
+  LogSimulation(long seed, int memberCount, PlantedBug bug, boolean hasOperator) {
+    this.hasOperator = hasOperator;
     this.seed = seed;
     this.bug = bug;
     random = new SplittableRandom(seed);
@@ -123,6 +132,9 @@ final class LogSimulation {
     }
     repeatAction(12, this::proposeEntry);
     repeatAction(meanFaultGap, this::injectFault);
+    if (hasOperator) {
+      repeatAction(10, this::confirmDisk);
+    }
     runUntil(FAULT_TIME + RECOVERY_TIME);
     long position = maxCommitPosition;
     runUntil(now + 3 * ELECTION_TIMEOUT);
@@ -165,6 +177,14 @@ final class LogSimulation {
     if (node.member != null && node.pauseEndTime <= now) {
       node.member.proposeEntries(List.of(TermEntry.newBuilder().setFrame(createFrame()).build()));
       scheduleFlush(node);
+    }
+  }
+
+  private void confirmDisk() {
+    Node node = drawNode();
+    if (node.member != null
+        && (!node.equals(damagedNode) || bug == PlantedBug.OLD_DISK_IS_CONFIRMED)) {
+      node.member.trustStorage();
     }
   }
 

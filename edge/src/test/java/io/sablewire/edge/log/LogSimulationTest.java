@@ -30,6 +30,13 @@ final class LogSimulationTest {
   }
 
   @Test
+  void staysSafeWhenAnOperatorConfirmsCurrentDisks() {
+    for (int seed = 0; seed < 1000 * SEED_FACTOR; seed++) {
+      new LogSimulation(seed, 3, PlantedBug.NONE, true).run();
+    }
+  }
+
+  @Test
   void movesTheLeadershipToTheMemberThatProposes() {
     int misplacedCount = 0;
     for (int seed = 0; seed < 200; seed++) {

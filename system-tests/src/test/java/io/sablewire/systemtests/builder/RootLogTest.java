@@ -2,12 +2,14 @@ package io.sablewire.systemtests.builder;
 
 import static io.sablewire.systemtests.builder.BuilderFixture.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +106,36 @@ class RootLogTest {
 
   @Test
   @Order(4)
+  void startsBesideAStoppedRootOnceItsDiskIsConfirmed() throws Exception {
+    cluster.killNode("edge-3");
+    cluster.killNode("edge-2");
+    int logLength = cluster.readLog("edge-2").length();
+    cluster.startNodeWithoutWaiting("edge-2");
+    awaitCondition()
+        .until(() -> cluster.readLog("edge-2").indexOf("Waiting for roots=", logLength) >= 0);
+
+    Files.createFile(cluster.getDataDirectory("edge-2").resolve("disk-is-current"));
+
+    writeAddress("192.0.2.5");
+    cluster.startAll();
+    assertNoOlderAnswer("192.0.2.5");
+    assertNoLoss();
+  }
+
+  @Test
+  @Order(5)
+  void refusesAnEmptyRootThatWouldReadKafka() throws Exception {
+    cluster.killNode("edge-3");
+    cluster.emptyDataDirectory("edge-3");
+
+    assertThatThrownBy(() -> cluster.startAll("--set=edge-3:edge-log=kafka"));
+
+    assertThat(cluster.readLog("edge-3")).contains("runs with --edge-log=roots");
+    cluster.startAll("--set=edge-3:edge-log=roots");
+  }
+
+  @Test
+  @Order(6)
   void refillsTheStoreWhenAllRootsHaveLostTheirDisks() throws Exception {
     writeAddress("192.0.2.4");
     for (String name : ROOTS) {
