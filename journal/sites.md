@@ -62,4 +62,8 @@ The primary's site was cut off for 12 s on one machine, one run each. The load a
 | All | 85 to 99 | Recovered after about 14 s | 6,044 | Never |
 
 **Open:** on those machines of 8 cores, the C2 threads of four JVMs then took about half of the new primary's machine for 30 s. Its writer and builder had never run the hot path, and the error paths deoptimize the rest.
-The stall of an API node of 2 cores under [reconnecting HTTP/1.1 clients](bug-K4-reconnecting-clients.md) was not run again.
+
+## An API node of 2 cores
+
+The stall of 34 s after a peer's loss did not repeat. Two API nodes with TLS were pinned to 2 cores each, at load averages of 60 to 100, and `check --faults blackhole --roles api --rate 500 --domains 300` cut one off four times, for 4 to 9 s.
+The slowest edit took 3.6 s, and none got 429. Nothing was changed for it here: the run that stalled precedes [the limit on handshakes](bug-K4-reconnecting-clients.md). Separate machines were not run again.
