@@ -89,6 +89,9 @@ The idle machine was not available again. These runs had a load average of 57 to
 | 256 names | 515 / 4,820; 327 / 1,364; 331 / 4,933 | 13,400; 22,900; 8,900 |
 | And the window | 178 / 699; 142 / 349; 145 / 523 | 9,100; 14,300; 9,600, and 17,000 to 47,000 replies of 429 |
 
+The smaller transactions first brought a regression. A batch ended at the first write that did not fit, so beside edits of 500 names another account got one write for each of them: 1,884 / 6,435 ms.
+A batch now passes over such an account, which keeps its turn: 129 / 396 ms, at a load average of 107. At 20,000 changes/s the cluster used 722 and 627 µs for each, against 570 and 606 on `b32c5827`, with other features and under varying load.
+
 No other account was refused. **Neither the 250 ms nor the window's cost to the heavy account on an idle machine is measured.** A flood that is divided among many accounts fills no window, and has only the smaller transactions.
 
 ## Not tried

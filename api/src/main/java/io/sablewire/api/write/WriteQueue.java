@@ -25,6 +25,8 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forms the batches of one shard, round robin over accounts and then over each account's flows. A
@@ -139,18 +141,23 @@ final class WriteQueue {
       }
     }
 
-    FlowQueue peekFlow() {
-      return flowsByAccount.firstEntry().getValue().getFirst();
-    }
-
-    FlowQueue removeFlow() {
-      Map.Entry<String, Deque<FlowQueue>> account = flowsByAccount.pollFirstEntry();
-      FlowQueue queue = account.getValue().removeFirst();
-      if (!account.getValue().isEmpty()) {
-        flowsByAccount.putLast(account.getKey(), account.getValue());
+    /**
+     * Removes the first flow of the first account whose flow {@code fits}. The accounts before it
+     * keep their turn, so a large write begins the next batch and does not end this one.
+     */
+    @Nullable FlowQueue removeFlow(Predicate<FlowQueue> fits) {
+      for (Deque<FlowQueue> accountFlows : flowsByAccount.values()) {
+        if (fits.test(accountFlows.getFirst())) {
+          FlowQueue queue = accountFlows.removeFirst();
+          flowsByAccount.remove(queue.flow.account());
+          if (!accountFlows.isEmpty()) {
+            flowsByAccount.putLast(queue.flow.account(), accountFlows);
+          }
+          flowCount--;
+          return queue;
+        }
       }
-      flowCount--;
-      return queue;
+      return null;
     }
   }
 
@@ -211,8 +218,9 @@ final class WriteQueue {
       long turnSize = Math.max(MIN_WRITES_PER_TURN, limit.eventCount() / sharingCount);
       List<Slice> batch = new ArrayList<>();
       Cost cost = Cost.ZERO;
-      do {
-        FlowQueue queue = source.removeFlow();
+      boolean takesOneFlow =
+          pool == Pool.LOCK_WAIT || pool == Pool.OWNER_LOCK_WAIT || pool == Pool.LARGE;
+      for (FlowQueue queue = source.removeFlow(_ -> true); queue != null; ) {
         queue.takenNanos = nowNanos;
         List<PendingWrite> writes = new ArrayList<>(1);
         do {
@@ -223,11 +231,12 @@ final class WriteQueue {
             && writes.size() < turnSize
             && canAddWrite(pool, queue, cost, limit));
         batch.add(new Slice(queue.flow, writes));
-      } while (pool != Pool.LOCK_WAIT
-          && pool != Pool.OWNER_LOCK_WAIT
-          && pool != Pool.LARGE
-          && source.flowCount > 0
-          && canAddWrite(pool, source.peekFlow(), cost, limit));
+        Cost batchCost = cost;
+        queue =
+            takesOneFlow || cost.eventCount() >= limit.eventCount()
+                ? null
+                : source.removeFlow(next -> canAddWrite(pool, next, batchCost, limit));
+      }
       if (source.flowCount > 0) {
         source.wakeThread();
       }

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.api.overload.Flow;
 import io.sablewire.api.write.WriteQueue.Pool;
 import io.sablewire.api.write.WriteQueue.Slice;
+import io.sablewire.api.write.WriteRequest.PatchRRsets;
+import io.sablewire.api.write.WriteRequest.RRsetPatch;
 import io.sablewire.api.write.WriteRequest.Rebuild;
+import io.sablewire.core.model.DnsName;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Type;
 
 class FairnessTest {
   private final WriteQueue queue = new WriteQueue(Duration.ZERO);
@@ -38,6 +43,26 @@ class FairnessTest {
       queue.releaseSlices(batch, WriteQueue.Release.EXECUTED);
     } while (batch.stream().noneMatch(slice -> slice.flow().equals(new Flow("alice", -1L))));
     assertThat(writeCount).isLessThanOrEqualTo(4096);
+  }
+
+  @Test
+  void alternatesBetweenOneLargeEditAndAllSmallEditsOfAnotherAccount() throws Exception {
+    List<RRsetPatch> patches =
+        Collections.nCopies(500, new RRsetPatch(DnsName.parse("a.test"), Type.A, null));
+    for (int zoneId = 0; zoneId < 100; zoneId++) {
+      queue.addWrite(new PendingWrite(new PatchRRsets(new ZoneTarget(zoneId, "bulk"), patches)));
+      addWrite("customer", -1 - zoneId);
+    }
+
+    assertThat(queue.takeBatch(Pool.SHARED))
+        .map(slice -> slice.flow().account())
+        .containsExactly("bulk");
+    assertThat(queue.takeBatch(Pool.SHARED))
+        .hasSize(100)
+        .allMatch(slice -> slice.flow().account().equals("customer"));
+    assertThat(queue.takeBatch(Pool.SHARED))
+        .map(slice -> slice.flow().account())
+        .containsExactly("bulk");
   }
 
   @Test
