@@ -10,20 +10,50 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link ServedBound.State} in a memory file system. It survives the process, and no restored
  * disk can replace it by an older one. One short write is atomic even if the process is killed.
+ * Thread-safe.
  */
 final class BoundFile {
+  /** A node that has not run here for longer may have run elsewhere, or on an older release. */
+  static final Duration MAX_AGE = WitnessTable.LEASE_DURATION;
+
+  private static final Logger LOG = LoggerFactory.getLogger(BoundFile.class);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
   private static final int SIZE_BYTES = 2 * Long.BYTES + Integer.BYTES + 1;
 
+  private final Path path;
+  private final UserPrincipal owner;
+  private byte[] content = new byte[SIZE_BYTES];
   // Unlike a channel, it is not closed by an interrupt.
-  private final RandomAccessFile file;
+  private RandomAccessFile file;
 
-  private BoundFile(RandomAccessFile file) {
-    this.file = file;
+  private BoundFile(Path path, UserPrincipal owner) throws IOException {
+    this.path = path;
+    this.owner = owner;
+    if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      createFile();
+    }
+    try {
+      file = openFile();
+      Duration age = Duration.between(Files.getLastModifiedTime(path).toInstant(), Instant.now());
+      if (age.abs().compareTo(MAX_AGE) > 0) {
+        LOG.info("Ignoring file={}, because its age={} exceeds {}", path, age, MAX_AGE);
+      } else if (file.length() == SIZE_BYTES) {
+        file.readFully(content);
+      }
+      writeContent();
+    } catch (IOException e) {
+      throw new UsageException("Cannot use file=%s: %s. Delete it", path, e);
+    }
   }
 
   /**
@@ -37,37 +67,60 @@ final class BoundFile {
     if (!type.equals("tmpfs") && !type.equals("ramfs")) {
       throw new IOException("its file system has type=%s, not tmpfs".formatted(type));
     }
-    if (!Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
-      Files.createFile(
-          path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-      try (RandomAccessFile created = new RandomAccessFile(path.toFile(), "rw")) {
-        // Allocates the page, so that a full file system fails no later write.
-        created.write(new byte[SIZE_BYTES]);
-      } catch (IOException e) {
-        Files.delete(path);
-        throw e;
-      }
-    }
-    try {
-      // Every user can create files in /dev/shm.
-      if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
-          || !Files.getOwner(path).equals(Files.getOwner(ownedFile))) {
-        throw new IOException("it is not a regular file of this user");
-      }
-      return new BoundFile(new RandomAccessFile(path.toFile(), "rw"));
+    return new BoundFile(path, Files.getOwner(ownedFile));
+  }
+
+  private void createFile() throws IOException {
+    Files.createFile(
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try (RandomAccessFile created = new RandomAccessFile(path.toFile(), "rw")) {
+      // Allocates the page, so that a full file system fails no later write.
+      created.write(content);
     } catch (IOException e) {
-      throw new UsageException("Cannot use file=%s: %s. Delete it", path, e);
+      Files.delete(path);
+      throw e;
     }
   }
 
-  /** Returns null if no state was written. */
-  ServedBound.@Nullable State readState() throws IOException {
-    byte[] bytes = new byte[SIZE_BYTES];
-    file.seek(0);
-    if (file.read(bytes) != SIZE_BYTES) {
-      return null;
+  private RandomAccessFile openFile() throws IOException {
+    // Every user can create files in /dev/shm.
+    if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
+        || !Files.getOwner(path).equals(owner)) {
+      throw new IOException("it is not a regular file of this user");
     }
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return new RandomAccessFile(path.toFile(), "rw");
+  }
+
+  /** Keeps the file from expiring, until interrupted. */
+  void runRenewals() throws InterruptedException {
+    while (true) {
+      Thread.sleep(RENEWAL_INTERVAL);
+      renewFile();
+    }
+  }
+
+  /** Also restores a deleted file: systemd's RemoveIPC empties /dev/shm at a user's logout. */
+  synchronized void renewFile() {
+    if (Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
+      try {
+        createFile();
+      } catch (IOException e) {
+        LOG.debug("Cannot restore file={}", path, e);
+        return;
+      }
+      // A failure from here on ends the process, because the new file would fall behind.
+      try (RandomAccessFile _ = file) {
+        file = openFile();
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot open file=" + path, e);
+      }
+    }
+    writeContent();
+  }
+
+  /** Returns null if no state was written, or if it has expired. */
+  synchronized ServedBound.@Nullable State getState() {
+    ByteBuffer buffer = ByteBuffer.wrap(content);
     AppliedPosition bound =
         AppliedPosition.newBuilder()
             .setLogId(buffer.getLong())
@@ -77,18 +130,23 @@ final class BoundFile {
     return bound.getPosition() == 0 ? null : new ServedBound.State(bound, buffer.get() != 0);
   }
 
-  void writeState(ServedBound.State state) {
-    ByteBuffer buffer =
+  synchronized void writeState(ServedBound.State state) {
+    content =
         ByteBuffer.allocate(SIZE_BYTES)
             .putLong(state.bound().getLogId())
             .putLong(state.bound().getPosition())
             .putInt(state.bound().getFrameChecksum())
-            .put((byte) (state.isPublished() ? 1 : 0));
+            .put((byte) (state.isPublished() ? 1 : 0))
+            .array();
+    writeContent();
+  }
+
+  private void writeContent() {
     try {
       file.seek(0);
-      file.write(buffer.array());
+      file.write(content);
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot store the served bound", e);
+      throw new UncheckedIOException("Cannot store the served bound in file=" + path, e);
     }
   }
 }

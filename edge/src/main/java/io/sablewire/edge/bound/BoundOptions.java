@@ -74,16 +74,16 @@ public final class BoundOptions {
       EdgeMetrics metrics)
       throws IOException {
     String name = nodeOptions.getName();
-    // The token separates the nodes of different clusters on one machine.
     Path path =
         memoryDirectory.resolve(
-            "sablewire-bound-" + computeHash(name, nodeOptions.readClusterToken().value()));
+            formatFileName(name, address, nodeOptions.readClusterToken().value()));
     ServedBound.State stored = null;
     Consumer<ServedBound.State> storage = _ -> {};
     try {
       BoundFile file = BoundFile.open(path, ownedFile);
-      stored = file.readState();
+      stored = file.getState();
       storage = file::writeState;
+      node.startThread("bound-file", file::runRenewals);
       LOG.info("Recording the served position in file={}", path);
     } catch (IOException e) {
       LOG.warn(
@@ -111,6 +111,11 @@ public final class BoundOptions {
               ::runCalls);
     }
     return bound;
+  }
+
+  /** The address separates nodes that run at once, and the token a cluster from its successor. */
+  static String formatFileName(String name, HostAndPort address, String clusterToken) {
+    return "sablewire-bound-" + computeHash(name, address + "\0" + clusterToken);
   }
 
   private static String computeHash(String name, String context) {

@@ -135,6 +135,11 @@ public final class ServedBound {
     return true;
   }
 
+  /** Ends the wait for a revocation. Safe only if the witnesses that lack it have stopped. */
+  public synchronized void expireLease() {
+    expiryNanos = ticker.read();
+  }
+
   private void storeBound(AppliedPosition position) {
     storage.accept(new State(position, isPublished));
     bound = position;

@@ -42,7 +42,7 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
   private @Nullable Stopwatch imageWait;
   private Runnable logChangeListener = () -> {};
   private volatile @Nullable Replica replica;
-  // Either null or replica. It is set once that replica has applied a fresh barrier.
+  // Either null or replica. It is set once that replica is proven not to be old.
   private volatile @Nullable Replica servingReplica;
 
   public EdgeStore(Path directory, RocksSettings settings) {
@@ -106,7 +106,7 @@ public final class EdgeStore implements DnsStore, AutoCloseable {
     return requireNonNull(replica);
   }
 
-  /** Returns whether a serving replica may hold batches of positions after its cursor. */
+  /** Returns whether the replica may hold batches of positions after its cursor. */
   public boolean isAheadOfCursor() {
     Replica current = replica;
     return current != null && current.failedPosition > current.getCursor().position();

@@ -172,8 +172,10 @@ final class PreparedCommit implements AutoCloseable {
     return !record.hasFragment();
   }
 
-  AppliedCommit commit() {
+  /** Writes the batches, unless they are few enough to be written with the cursor. */
+  void writeGroups() {
     if (groups.size() > 1) {
+      replica.beginSplitCommit(cursor.position());
       runInParallel(
           group -> {
             group.invalidateQueryCache();
@@ -182,6 +184,10 @@ final class PreparedCommit implements AutoCloseable {
     } else {
       groups.getFirst().invalidateQueryCache();
     }
+  }
+
+  AppliedCommit commit() {
+    writeGroups();
     ReplicaSnapshot.Header previous = replica.getWriterSnapshot().header;
     Multiset<ScopeKind> newBuilds = EnumMultiset.create(ScopeKind.class);
     long keyCount = 0;

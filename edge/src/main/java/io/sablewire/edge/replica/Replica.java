@@ -3,6 +3,7 @@ package io.sablewire.edge.replica;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Longs;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
@@ -59,8 +60,8 @@ public final class Replica implements AutoCloseable {
   final ImageTracker imageTracker;
 
   /**
-   * A failed commit may have written batches up to this position. It is not stored: a reopened
-   * replica serves only after a barrier, which follows it.
+   * A commit that failed, or that a flush or a checkpoint divided, may have written batches up to
+   * this position.
    */
   volatile long failedPosition;
 
@@ -97,6 +98,8 @@ public final class Replica implements AutoCloseable {
     pointerLoader = new PointerLoader(database, images);
     try {
       LogCursor cursor = readCursor(directory);
+      Bytes splitCommitEnd = readOwnRecord(ReplicaKeys.SPLIT_COMMIT_END);
+      failedPosition = splitCommitEnd == null ? 0 : Longs.fromByteArray(splitCommitEnd.array());
       BitSet unfilled =
           UnfilledPartitions.decodeValue(readOwnRecord(UnfilledPartitions.KEY.array()));
       LogIdentity log = LogIdentity.decode(readOwnRecord(LogIdentity.KEY.array()));
@@ -191,6 +194,15 @@ public final class Replica implements AutoCloseable {
   /** Returns the newest snapshot without a reference. Only the writing thread may use it. */
   ReplicaSnapshot getWriterSnapshot() {
     return current;
+  }
+
+  /** Must precede the writes of a commit up to {@code endPosition} that are not atomic. */
+  void beginSplitCommit(long endPosition) {
+    try (ReplicaWrites writes = new ReplicaWrites()) {
+      writes.addPut(
+          ReplicaKeys.SPLIT_COMMIT_END, Longs.toByteArray(Math.max(endPosition, failedPosition)));
+      writeBatch(writes);
+    }
   }
 
   /** Writes {@code writes}, which readers see after the next commit. Calls may be concurrent. */

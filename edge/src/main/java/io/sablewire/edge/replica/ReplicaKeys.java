@@ -22,6 +22,9 @@ import java.util.Arrays;
  * 0x86                        see LogIdentity
  * </pre>
  *
+ * <p>The key 0xff differs between replicas, and no scan reaches it: it holds the end position (8)
+ * of the last commit that took several writes.
+ *
  * <p>The column family {@code builds} maps zone id and inverted sequence to a Build message.
  */
 final class ReplicaKeys {
@@ -31,6 +34,7 @@ final class ReplicaKeys {
 
   static final Bytes OPEN_WORK_PREFIX = Bytes.parseHex("82");
   static final Bytes END = Bytes.parseHex("ff");
+  static final byte[] SPLIT_COMMIT_END = END.array();
 
   private ReplicaKeys() {}
 

@@ -51,7 +51,7 @@ public final class RocksSettings {
   final long minDomainFilterCapacity;
 
   // The edge log is the replica's write-ahead log: after a crash the node resumes from its last
-  // atomic flush, and the start-up barrier hides that state (journal/edge-apply.md).
+  // atomic flush, and serves only once it has caught up (journal/edge-apply.md).
   final WriteOptions replicaWrite =
       new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
   // RocksDB shares one insert hint between the skip lists of keys and of range deletes, which

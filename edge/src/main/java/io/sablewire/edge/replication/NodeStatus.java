@@ -243,6 +243,12 @@ public final class NodeStatus {
     return !isRoot && (heartbeat == null ? isReceivingLate() : heartbeat.getIsRootless());
   }
 
+  /** Returns whether this is a relay whose parent reports a working path to the log. */
+  boolean hasHealthyParent() {
+    Heartbeat heartbeat = parentHeartbeat;
+    return heartbeat != null && !heartbeat.getIsDegraded();
+  }
+
   /** Returns whether file transfers compete with frames. Without roots, none arrive. */
   public boolean needsCpuForFrames() {
     return !isRootless(parentHeartbeat) && isLagging();

@@ -123,7 +123,7 @@ public final class Replicator {
       LOG.info(
           "Serving at position={} {}",
           store.getCursor().position(),
-          barrier.isLogUnavailable() ? "without the origin" : "after a barrier");
+          barrier.hasPassed() ? "after a barrier" : "without the origin");
       barrier = null;
       gate.reset();
       store.startServing();
@@ -144,7 +144,7 @@ public final class Replicator {
     if (status.getLostPosition(store.getLogId()) > 0) {
       return false;
     }
-    if (!pending.isLogUnavailable()) {
+    if (!pending.isLogUnavailable(status.hasHealthyParent())) {
       gate.clearWaitReason();
       return hasPassed && hasReportedHeads;
     }
@@ -152,7 +152,7 @@ public final class Replicator {
       gate.recordCatchUp();
       return false;
     }
-    return gate.checkProof(store.getAppliedPosition());
+    return gate.checkProof(store.getAppliedPosition(), store.isAheadOfCursor());
   }
 
   /** Drops everything that refers to positions of the replica's log. */
@@ -162,6 +162,7 @@ public final class Replicator {
   }
 
   private void requireNewBarrier(Duration minCurrentTime) {
+    gate.reset();
     barrier = new StartupBarrier(minCurrentTime, upstream::appendBarrier, System::nanoTime);
   }
 

@@ -35,6 +35,9 @@ final class StartupBarrier {
   /** The log counts as unavailable once no barrier has been appended for this long. */
   private static final Duration APPEND_TIMEOUT = Timeouts.scaleMillis(1000);
 
+  /** Below a healthy parent, a slow barrier is more likely than an outage. */
+  private static final Duration HEALTHY_PARENT_APPEND_TIMEOUT = APPEND_TIMEOUT.multipliedBy(5);
+
   private final Duration minCurrentTime;
   private final Supplier<CompletableFuture<Long>> appendBarrier;
   private final LongSupplier nanoClock;
@@ -44,7 +47,8 @@ final class StartupBarrier {
   private int renewalCount;
   private @Nullable Long passedNanos;
   private long lastLagNanos;
-  private long lastSuccessNanos;
+  // The time of the first request, or of the last successful one.
+  private long waitStartNanos;
 
   StartupBarrier(
       Duration minCurrentTime,
@@ -54,13 +58,18 @@ final class StartupBarrier {
     this.appendBarrier = appendBarrier;
     this.nanoClock = nanoClock;
     lastLagNanos = nanoClock.getAsLong();
-    lastSuccessNanos = lastLagNanos;
+  }
+
+  boolean hasPassed() {
+    return passedNanos != null;
   }
 
   /** Returns whether the calls of {@link #checkReady} have long waited for an append. */
-  boolean isLogUnavailable() {
-    return passedNanos == null
-        && nanoClock.getAsLong() - lastSuccessNanos > APPEND_TIMEOUT.toNanos();
+  boolean isLogUnavailable(boolean hasHealthyParent) {
+    Duration timeout = hasHealthyParent ? HEALTHY_PARENT_APPEND_TIMEOUT : APPEND_TIMEOUT;
+    return !hasPassed()
+        && barrier != null
+        && nanoClock.getAsLong() - waitStartNanos > timeout.toNanos();
   }
 
   /** Returns whether a replica at {@code position} should start to serve. */
@@ -79,8 +88,10 @@ final class StartupBarrier {
 
   /** Returns whether a replica at {@code position} may serve, and requests a barrier if needed. */
   boolean checkPassed(long position) {
-    if (barrier != null && barrier.state() == Future.State.SUCCESS) {
-      lastSuccessNanos = nanoClock.getAsLong();
+    if (barrier == null) {
+      waitStartNanos = nanoClock.getAsLong();
+    } else if (barrier.state() == Future.State.SUCCESS) {
+      waitStartNanos = nanoClock.getAsLong();
       boolean isRecent = nanoClock.getAsLong() - requestNanos < MAX_CATCH_UP_TIME.toNanos();
       // A barrier that the replica had passed before the request proves nothing, and is renewed. It
       // belongs to a different log, or a new Kafka cluster took it for another producer's

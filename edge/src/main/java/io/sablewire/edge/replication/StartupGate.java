@@ -27,20 +27,23 @@ public final class StartupGate {
   private final ServedBound bound;
   private final FrameCache frames;
   private final File overrideFile;
+  private final File lostWitnessesFile;
   private volatile @Nullable String waitReason;
   private long nextLogNanos;
   private long lastWaitNanos = System.nanoTime() - 2 * LOG_INTERVAL.toNanos();
   private boolean isOverridden;
+  private boolean isRevoking;
 
-  /** An operator creates a file in {@code dataDirectory} to end a wait for a proof. */
+  /** An operator creates a file in {@code dataDirectory} to end a wait. */
   public StartupGate(ServedBound bound, FrameCache frames, Path dataDirectory) {
     this.bound = bound;
     this.frames = frames;
     overrideFile = dataDirectory.resolve("disk-is-current").toFile();
+    lostWitnessesFile = dataDirectory.resolve("witnesses-are-down").toFile();
     reset();
   }
 
-  /** Returns why the node does not start to serve; null if it serves or follows the log. */
+  /** Returns why the node does not serve or applies no changes; null if it follows the log. */
   public @Nullable String getWaitReason() {
     return waitReason;
   }
@@ -57,18 +60,27 @@ public final class StartupGate {
   void reset() {
     waitReason = null;
     isOverridden = false;
-    if (overrideFile.exists() && !overrideFile.delete()) {
-      throw new IllegalStateException("Cannot delete file=" + overrideFile);
+    isRevoking = false;
+    deleteFile(overrideFile);
+  }
+
+  private static void deleteFile(File file) {
+    if (file.exists() && !file.delete()) {
+      throw new IllegalStateException("Cannot delete file=" + file);
     }
   }
 
   /** Returns whether a replica at {@code applied} may serve although it has passed no barrier. */
-  boolean checkProof(AppliedPosition applied) {
+  boolean checkProof(AppliedPosition applied, boolean isAheadOfCursor) {
     if (applied.getPosition() == 0) {
       recordWait("the origin is away, the replica is empty, and no peer that serves is reachable");
       return false;
     }
-    String problem = findProblem(applied);
+    // The bound could not record what such a replica serves.
+    String problem =
+        isAheadOfCursor
+            ? "no reachable peer has the rest of the replica's last commit"
+            : findProblem(applied);
     if (problem != null && !isOverridden && overrideFile.exists()) {
       LOG.warn("Ignoring because of file={} that {}", overrideFile, problem);
       isOverridden = true;
@@ -77,8 +89,8 @@ public final class StartupGate {
       return true;
     }
     recordWait(
-        ("the origin is away, and %s. If the node has never served data newer than its position=%d,"
-                + " create file=%s")
+        ("the origin is away, and %s. If the node is new, or has never served data newer than its"
+                + " position=%d, create file=%s")
             .formatted(problem, applied.getPosition(), overrideFile));
     return false;
   }
@@ -101,20 +113,35 @@ public final class StartupGate {
 
   /** Returns whether the node may start to serve {@code applied}, which is proven not to be old. */
   boolean tryRaiseBound(AppliedPosition applied) {
-    if (!bound.tryRaise(applied)) {
-      waitReason = bound.describeRevocation();
-      logWait("Waiting to serve", waitReason, REVOCATION_LOG_DELAY);
-      return false;
-    }
-    return true;
+    return tryRaiseBound(applied, "Waiting to serve");
   }
 
   /** Returns once a serving replica may advance to {@code position}. */
   void raiseBound(AppliedPosition position) throws InterruptedException {
-    while (!bound.tryRaise(position)) {
-      logWait("Waiting to apply changes", bound.describeRevocation(), REVOCATION_LOG_DELAY);
+    while (!tryRaiseBound(position, "Waiting to apply changes")) {
       TimeUnit.NANOSECONDS.sleep(RETRY_INTERVAL.toNanos());
     }
+  }
+
+  private boolean tryRaiseBound(AppliedPosition position, String action) {
+    if (isRevoking && lostWitnessesFile.exists()) {
+      LOG.warn("Not waiting for the witnesses because of file={}", lostWitnessesFile);
+      bound.expireLease();
+    }
+    boolean isRaised = bound.tryRaise(position);
+    // The file counts only for the wait during which it was created.
+    if (isRevoking == isRaised) {
+      deleteFile(lostWitnessesFile);
+      isRevoking = !isRaised;
+      waitReason = null;
+    }
+    if (!isRaised) {
+      waitReason =
+          "%s. If all that have not are certainly stopped, create file=%s"
+              .formatted(bound.describeRevocation(), lostWitnessesFile);
+      logWait(action, waitReason, REVOCATION_LOG_DELAY);
+    }
+    return isRaised;
   }
 
   private void recordWait(String reason) {

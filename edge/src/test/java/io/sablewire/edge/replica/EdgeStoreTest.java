@@ -6,6 +6,7 @@ import static io.sablewire.store.TestBatches.createPuts;
 import static io.sablewire.store.TestBatches.createState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
@@ -274,6 +275,37 @@ final class EdgeStoreTest {
     reopenStore();
     assertThat(listKeys())
         .isEqualTo(LongStream.rangeClosed(1, 300).mapToObj(id -> createKey(id, 1)).toList());
+  }
+
+  @Test
+  void knowsAfterReopeningThatAFlushDividedACommit() {
+    assumeTrue(Runtime.getRuntime().availableProcessors() >= 3, "Commits use one thread");
+    List<GuardedFrame> frames = new ArrayList<>();
+    for (int zoneId = 1; zoneId <= 100; zoneId++) {
+      for (int version = 1; version <= 2; version++) {
+        EdgeBatch batch = createBatch(zoneId + ".test", version, createPuts(zoneId, version, 8));
+        frames.add(new GuardedFrame(Frames.encodeFrame(StoreCodec.encodeRecord(batch)), null));
+      }
+    }
+    Replica replica = store.getOpenReplica();
+    List<GuardedFrame> framesWithVerdicts;
+    try (PreparedCommit commit = new PreparedCommit(replica, replica.getCursor())) {
+      commit.prepareFrames(replica.getWriterSnapshot(), null, frames);
+      commit.writeGroups();
+      framesWithVerdicts = commit.getFrames();
+    }
+    reopenStore();
+    assertThat(listKeys()).hasSize(200);
+    assertThat(store.isAheadOfCursor()).isTrue();
+
+    store.applyFrames(framesWithVerdicts.subList(0, 1), FrameSink.DISCARD, _ -> {});
+    try (ReplicaSnapshot snapshot = store.openSnapshot()) {
+      assertThat(snapshot.readState(DnsName.parse("1.test")).getPosition()).isEqualTo(2);
+    }
+
+    store.applyFrames(framesWithVerdicts.subList(1, 200), FrameSink.DISCARD, _ -> {});
+    reopenStore();
+    assertThat(store.isAheadOfCursor()).isFalse();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.sablewire.edge.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.runtime.Timeouts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,21 @@ final class StartupBarrierTest {
     requests.getLast().complete(20L);
     assertThat(barrier.checkPassed(19)).isFalse();
     assertThat(barrier.checkPassed(20)).isTrue();
+  }
+
+  @Test
+  void reportsAnOutageOnlyAfterItHasWaitedForAnAppend() {
+    // Opening the replica takes this long.
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(barrier.checkReady(10, false)).isFalse();
+    assertThat(barrier.isLogUnavailable(false)).isFalse();
+
+    nowNanos += Timeouts.scaleMillis(2000).toNanos();
+    assertThat(barrier.isLogUnavailable(false)).isTrue();
+    assertThat(barrier.isLogUnavailable(true)).isFalse();
+
+    nowNanos += Timeouts.scaleMillis(4000).toNanos();
+    assertThat(barrier.isLogUnavailable(true)).isTrue();
   }
 
   @Test

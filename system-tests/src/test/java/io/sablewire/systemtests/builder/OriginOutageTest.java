@@ -9,7 +9,9 @@ import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Message;
@@ -39,6 +41,10 @@ final class OriginOutageTest {
   void answersWithoutTheOriginAndNeverMovesBack() throws Exception {
     FIXTURE.importHosts(zone, 25_000, IMAGE_ADDRESS);
     setAddress(OLD_ADDRESS);
+    for (String relay : RELAYS) {
+      // The change's status ignores a relay that seems unreachable.
+      waitUntilAddress(relay, OLD_ADDRESS);
+    }
 
     waitsForRecordsThatOnlyTheRootsHave();
     restartsRootsWithoutBrokers();
@@ -47,11 +53,15 @@ final class OriginOutageTest {
     }
     rebootsWithAnEmptyDisk();
     waitsForTheOperatorAfterAllRelaysHaveRebooted();
+    waitsForTheOperatorIfTheOriginReturnsWithoutTheWitnesses();
 
     cluster.startAll();
+    for (String relay : RELAYS) {
+      assertFirstAnswer(relay, NEW_ADDRESS);
+    }
     setAddress("192.0.2.3");
     for (String relay : RELAYS) {
-      assertFirstAnswer(relay, "192.0.2.3");
+      waitUntilAddress(relay, "192.0.2.3");
       awaitCondition()
           .until(() -> cluster.readMetric("sablewire_edge_data_age_seconds", relay) < 5);
     }
@@ -66,8 +76,13 @@ final class OriginOutageTest {
     cluster.resumeNode("edge-5");
     setAddress(NEW_ADDRESS);
     waitUntilAddress("edge-5", NEW_ADDRESS);
-    for (String name :
-        List.of("api-1", "builder-1", "log-1", "database-1", "edge-1", "edge-2", "edge-5")) {
+    for (String name : List.of("api-1", "builder-1", "log-1", "database-1")) {
+      cluster.killNode(name);
+    }
+    // Only edge-1 keeps its disk, so it needs the last record that the others have served.
+    List<String> runningEdges = List.of("edge-1", "edge-2", "edge-5");
+    waitUntilPositionsAreEqual(runningEdges);
+    for (String name : runningEdges) {
       cluster.killNode(name);
     }
     cluster.replaceDataDirectory("edge-5", oldDisk);
@@ -95,11 +110,15 @@ final class OriginOutageTest {
     for (String relay : RELAYS) {
       waitUntilAddress(relay, NEW_ADDRESS);
     }
+    waitUntilPositionsAreEqual(List.of("edge-1", "edge-3", "edge-4", "edge-5"));
   }
 
   private void rebootsWithAnEmptyDisk() throws Exception {
     awaitCondition().until(() -> cluster.readMetric("sablewire_edge_witnessed", "edge-3") == 1);
-    long ageSeconds = cluster.readMetric("sablewire_edge_data_age_seconds", "edge-4");
+    long ageSeconds =
+        Math.min(
+            cluster.readMetric("sablewire_edge_data_age_seconds", "edge-4"),
+            cluster.readMetric("sablewire_edge_data_age_seconds", "edge-5"));
     powerOff("edge-3");
     cluster.emptyDataDirectory("edge-3");
 
@@ -130,6 +149,36 @@ final class OriginOutageTest {
 
     assertFirstAnswer("edge-4", NEW_ADDRESS);
     assertWaiting("edge-5", "disk-is-current");
+  }
+
+  private void waitsForTheOperatorIfTheOriginReturnsWithoutTheWitnesses() throws Exception {
+    cluster.killNode("edge-4");
+    cluster.killNode("edge-5");
+    powerOff("edge-3");
+    Path overrideFile = cluster.getDataDirectory("edge-3").resolve("witnesses-are-down");
+    // An override that is part of a disk has no effect.
+    Files.createFile(overrideFile);
+    for (String name : List.of("log-1", "edge-1", "edge-2", "edge-3")) {
+      cluster.startNodeWithoutWaiting(name);
+    }
+    assertWaiting("edge-3", "witnesses must learn");
+
+    Files.createFile(overrideFile);
+
+    assertFirstAnswer("edge-3", NEW_ADDRESS);
+    assertThat(overrideFile).doesNotExist();
+  }
+
+  private void waitUntilPositionsAreEqual(List<String> names) {
+    awaitCondition()
+        .until(
+            () -> {
+              Set<Long> positions = new HashSet<>();
+              for (String name : names) {
+                positions.add(cluster.readMetric("sablewire_edge_position", name));
+              }
+              return positions.size() == 1;
+            });
   }
 
   private void setAddress(String address) {

@@ -20,6 +20,7 @@ import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.PrivateFiles;
 import io.sablewire.runtime.Backoff;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -246,9 +247,21 @@ public final class TestCluster implements AutoCloseable {
 
   /** Deletes what an edge node that is not running has in the machine's memory, like a reboot. */
   public void clearEdgeMemory(String name) throws IOException {
-    Matcher matcher = BOUND_FILE.matcher(readLog(name));
-    checkState(matcher.find(), "The log of node=%s names no bound file", name);
-    Files.deleteIfExists(Path.of(matcher.group(1)));
+    checkState(
+        deleteBoundFiles(getContext(name).getLogFile()),
+        "The log of node=%s names no bound file",
+        name);
+  }
+
+  /** Returns whether {@code logFile} names any. */
+  private static boolean deleteBoundFiles(Path logFile) throws IOException {
+    Matcher matcher = BOUND_FILE.matcher(Files.readString(logFile, StandardCharsets.ISO_8859_1));
+    boolean isFound = false;
+    while (matcher.find()) {
+      Files.deleteIfExists(Path.of(matcher.group(1)));
+      isFound = true;
+    }
+    return isFound;
   }
 
   /** Moves {@code source} into the place of the data of a node that is not running. */
@@ -290,6 +303,12 @@ public final class TestCluster implements AutoCloseable {
     try (ports) {
       if (Files.exists(getDirectory().resolve("logs"))) {
         killAll();
+        try (var logFiles =
+            Files.newDirectoryStream(getDirectory().resolve("logs"), "edge-*.log")) {
+          for (Path logFile : logFiles) {
+            deleteBoundFiles(logFile);
+          }
+        }
         Path logArchive = Files.createDirectories(Path.of("target", "cluster-logs"));
         CommandResult.runProgram(
                 List.of(
