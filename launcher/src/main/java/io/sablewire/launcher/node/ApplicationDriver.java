@@ -12,8 +12,6 @@ import java.util.stream.Collectors;
 
 /** Runs an API, builder or edge node. */
 record ApplicationDriver(NodeContext context) implements RoleDriver {
-  private static final int WITNESS_COUNT = 5;
-
   @Override
   public List<String> prepareCommand(boolean isBootstrap) throws IOException {
     Files.createDirectories(context.getDataDirectory());
@@ -44,15 +42,10 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
     }
   }
 
-  /**
-   * The first relays are the witnesses of all, so that adding a relay changes no other's flags. A
-   * single witness would be needed for every start, so a second relay is only a further parent.
-   */
+  /** A single witness would be needed for every start, so a second relay is only a parent. */
   private void addRelayFlags(ListMultimap<String, Object> flags, String rootAddresses) {
     List<String> others =
-        context.layout().findNodes(Role.EDGE).stream()
-            .filter(NodeSpec::relay)
-            .limit(WITNESS_COUNT)
+        context.layout().findWitnesses().stream()
             .filter(relay -> !relay.name().equals(context.node().name()))
             .map(relay -> relay.formatAddress("store"))
             .toList();

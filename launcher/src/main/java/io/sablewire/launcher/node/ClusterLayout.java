@@ -2,6 +2,10 @@ package io.sablewire.launcher.node;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
 import io.sablewire.runtime.UsageException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +37,8 @@ public record ClusterLayout(
     List<NodeSpec> nodes,
     @Nullable List<Integer> controllers) {
   public static final String FILE_NAME = "layout.json";
+
+  private static final int WITNESS_COUNT = 5;
   public static final int PORT_COUNT = 1000;
   public static final String LOOPBACK_HOST = "127.0.0.1";
 
@@ -116,6 +123,23 @@ public record ClusterLayout(
 
   public List<NodeSpec> findRoots() {
     return findNodes(Role.EDGE).stream().filter(node -> !node.relay()).toList();
+  }
+
+  /**
+   * Returns the relays that are the witnesses of all: the first of each site, or of each host
+   * without one, then the second, and so on. The loss of most witnesses would delay other relays.
+   */
+  public List<NodeSpec> findWitnesses() {
+    Multiset<String> relayCounts = HashMultiset.create();
+    ListMultimap<Integer, NodeSpec> relaysByRank =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    for (NodeSpec node : findNodes(Role.EDGE)) {
+      if (node.relay()) {
+        relaysByRank.put(
+            relayCounts.add(Objects.requireNonNullElse(node.site(), node.host()), 1), node);
+      }
+    }
+    return relaysByRank.values().stream().limit(WITNESS_COUNT).toList();
   }
 
   /** Returns the addresses of the database nodes, brokers and roots in {@code site}. */

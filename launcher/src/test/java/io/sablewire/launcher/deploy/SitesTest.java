@@ -57,6 +57,22 @@ class SitesTest {
   }
 
   @Test
+  void spreadsWitnessesOverSitesAndHosts() throws IOException {
+    String relays =
+        """
+        relay a1 site=a count=3
+        relay a2 site=a count=3
+        relay b count=3
+        relay c site=c
+        """;
+    ClusterLayout layout = parseLayout(readExample().replaceAll("(?m)^relay.*", "") + relays);
+
+    assertThat(layout.findWitnesses())
+        .map(NodeSpec::host)
+        .containsExactly("a1", "b", "c", "a1", "b");
+  }
+
+  @Test
   void needsAMajorityOfRootsOnlyForTheirLog() throws IOException {
     ClusterLayout layout = parseLayout(readExample().replaceAll("edge +app.lon.*", ""));
     NodeSettings rootLog = new NodeSettings(List.of("edge:edge-log=roots"), List.of());
