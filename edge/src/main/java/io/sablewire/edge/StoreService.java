@@ -170,9 +170,12 @@ final class StoreService extends StoreImplBase {
 
   @Override
   public void forgetSite(ForgetSiteRequest request, StreamObserver<ForgetSiteReply> responses) {
-    subtree.forgetSite(request.getName());
     Calls.sendReply(
-        responses, () -> CompletableFuture.completedFuture(ForgetSiteReply.getDefaultInstance()));
+        responses,
+        () ->
+            subtree
+                .forgetSite(request.getName())
+                .thenApply(_ -> ForgetSiteReply.getDefaultInstance()));
   }
 
   @Override

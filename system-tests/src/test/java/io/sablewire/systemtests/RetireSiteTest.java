@@ -71,7 +71,13 @@ final class RetireSiteTest {
           .atMost(TestCluster.TIMEOUT)
           .until(() -> listServingSites(cluster).equals(List.of(1.0, 1.0, 0.0)));
 
-      cluster.runSablewire("sites", "retire", "edge-3").requireOutput();
+      try (ApiClient api = cluster.createApiClient()) {
+        assertThat(api.send(new ApiRequest("DELETE", "/v1/sites/edge-3", null)).join().status())
+            .isEqualTo(200);
+        for (String root : List.of("edge-1", "edge-2")) {
+          assertThat(hasStoredSite(cluster, root, "edge-3")).as("stored on %s", root).isFalse();
+        }
+      }
       await()
           .atMost(TestCluster.TIMEOUT)
           .until(() -> listServingSites(cluster).equals(List.of(1.0, 1.0)));

@@ -6,6 +6,7 @@ import io.sablewire.store.ClusterMonitor;
 import io.sablewire.store.proto.StoreRpc.Report;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,15 +55,18 @@ public record SiteFile(Path file, Subtree subtree, List<HostAndPort> configuredR
         }
       }
       needsPeerSites &= peerSites.isEmpty();
+      CompletableFuture<Void> save = subtree.startSiteSave();
       Set<Site> sites = listSitesToSave();
       try {
         if (!sites.equals(savedSites)) {
           writeSites(sites);
           savedSites = sites;
         }
+        save.complete(null);
         Thread.sleep(SAVE_PERIOD);
       } catch (IOException e) {
         LOG.warn("Cannot write file={}: {}", file, e.toString());
+        save.completeExceptionally(e);
         Thread.sleep(RETRY_DELAY);
       }
     }
@@ -92,5 +97,8 @@ public record SiteFile(Path file, Subtree subtree, List<HostAndPort> configuredR
         StandardOpenOption.TRUNCATE_EXISTING,
         StandardOpenOption.SYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
+      directory.force(true);
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -136,6 +137,7 @@ public final class Subtree {
   // A root remembers the sites that it has seen, to report them as unreachable.
   private final Map<String, Site> rememberedSites =
       CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED_SITES).<String, Site>build().asMap();
+  private CompletableFuture<Void> nextSiteSave = new CompletableFuture<>();
 
   private ImageReporter imageReporter = new ImageReporter(ImageStatus.COMPLETE, false);
 
@@ -262,10 +264,18 @@ public final class Subtree {
     rememberedSites.put(site.getName(), site);
   }
 
-  /** Stops listing a lost descendant. */
-  public synchronized void forgetSite(String name) {
+  /** Stops listing a lost descendant. The result completes once {@link SiteFile} has saved that. */
+  public synchronized CompletableFuture<Void> forgetSite(String name) {
     rememberedSites.remove(name);
     sendHeartbeats();
+    return nextSiteSave;
+  }
+
+  /** Returns the future to complete after saving a later result of {@link #listSites}. */
+  synchronized CompletableFuture<Void> startSiteSave() {
+    CompletableFuture<Void> save = nextSiteSave;
+    nextSiteSave = new CompletableFuture<>();
+    return save;
   }
 
   /** Drops silent children and sends heartbeats, until interrupted. */
