@@ -45,8 +45,11 @@ class SiteLossTest {
       partitions.dropPackets(sides.get(false), sides.get(true));
 
       String lostApi = lostPrimary.replace("database", "api");
+      // A probe can also fail by its timeout, before the node has noticed the partition.
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> cluster.readLog(lostApi).contains("cannot reach a majority"));
       await().atMost(TIMEOUT).until(() -> !cluster.isNodeReady(lostApi));
-      assertThat(cluster.readLog(lostApi)).contains("cannot reach a majority");
       load.waitForMoreSavedEdits();
       partitions.healLinks();
 

@@ -11,6 +11,7 @@ import io.sablewire.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.List;
 import org.awaitility.core.ConditionFactory;
+import org.xbill.DNS.Message;
 import org.xbill.DNS.SOARecord;
 import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
@@ -91,6 +92,11 @@ record SecondaryZone(RawClient operator, TestZone zone, DnsProbe edge) {
 
   /** {@code name} has {@code ~} for the zone's name. */
   List<String> queryRdata(String name, int type) {
-    return DnsProbe.getAnswerRdata(edge.sendQuery(name.replace("~", zone.name()), type).join());
+    return DnsProbe.getAnswerRdata(sendQuery(name, type));
+  }
+
+  /** Returns the first response, and repeats the query only after a timeout. */
+  Message sendQuery(String name, int type) {
+    return edge.waitUntil(name.replace("~", zone.name()), type, _ -> true, TestCluster.TIMEOUT);
   }
 }

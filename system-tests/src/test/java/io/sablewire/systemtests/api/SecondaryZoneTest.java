@@ -97,7 +97,7 @@ class SecondaryZoneTest {
       assertThat(readZone(copy)).isEqualTo(readZone(source));
       assertThat(secondary.queryRdata("~", Type.NS)).containsExactly("ns2.primary.test.");
       assertThat(secondary.queryRdata("host-1.~", Type.A)).hasSize(2);
-      Message denial = secondary.edge().sendQuery("x.w." + name, Type.A).join();
+      Message denial = secondary.sendQuery("x.w.~", Type.A);
       assertThat(denial.getSection(Section.AUTHORITY).getFirst().getTTL()).isEqualTo(33);
       assertThat(copy.runDig(copy.formatKey(), name, "IXFR=4294967294"))
           .contains("new.")
