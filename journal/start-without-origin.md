@@ -83,4 +83,4 @@ A relay waits 1 s for a barrier. Frozen roots cost a probe's timeout of 3 s inst
 
 - A root could compare its bound with the log, like a client's head. On a machine that has not rebooted, that would end [the open case of a lost tail](bug-edge-9-unheld-tail-loss.md).
 - Witnesses for roots. A root's start would then depend on relays.
-- The file is trusted only because every run on that machine updates it. A run elsewhere, with another `--memory-directory` or token, or of an older release, leaves it too low.
+- The file is trusted only because every run on that machine updates it. A run elsewhere, with another `--memory-directory` or token, or of an older release, leaves it too low. [The review](review-of-start-without-origin.md) limited that to 5 minutes.
