@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -60,8 +61,13 @@ class DegradedBrokerTest {
   void keepsItsConnectionsIfNoBrokerHasAFasterDisk() throws Throwable {
     try (TestCluster cluster = TestCluster.start("--small", "--brokers=3")) {
       List<String> brokers = List.of("log-1", "log-2", "log-3");
+      // All FIFOs exist first, since a broker that is slow alone rightly isolates itself.
+      List<Path> fifos = new ArrayList<>();
       for (String broker : brokers) {
-        blockDiskProbe(cluster, broker);
+        fifos.add(createFifo(cluster, broker));
+      }
+      for (Path fifo : fifos) {
+        blockDiskProbe(fifo);
       }
 
       for (String node : List.of("log-1", "log-2", "log-3", "api-1", "builder-1", "edge-1")) {
@@ -84,7 +90,7 @@ class DegradedBrokerTest {
       throws Exception {
     TopicPartitionInfo before = describeEdgeLog(admin);
     String broker = "log-" + before.leader().id();
-    Path probe = blockDiskProbe(cluster, broker);
+    Path probe = blockDiskProbe(createFifo(cluster, broker));
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
@@ -100,10 +106,14 @@ class DegradedBrokerTest {
     new RandomAccessFile(fifo.toFile(), "rw").close();
   }
 
-  /** Replaces the probe's file by a FIFO, whose opening blocks until it has a reader. */
-  private static Path blockDiskProbe(TestCluster cluster, String broker) throws Exception {
+  private static Path createFifo(TestCluster cluster, String broker) throws Exception {
     Path fifo = cluster.getDataDirectory(broker).resolve("fifo");
     CommandResult.runProgram(List.of("mkfifo", fifo.toString()), "").requireOutput();
+    return fifo;
+  }
+
+  /** Replaces the probe's file by {@code fifo}, whose opening blocks until it has a reader. */
+  private static Path blockDiskProbe(Path fifo) throws Exception {
     return Files.move(
         fifo, fifo.resolveSibling(SlowDiskMonitor.PROBE_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
   }
