@@ -41,9 +41,11 @@ The last cell came after 7 GB, and the next test was slow too, so it probably sh
 **Wrong guess:** we took the discards for the cause of C's stall. D had the stall without them. Our present explanation is inferred, not traced: a restartpoint first writes the pages that edits have scattered over the tables
 of 1M zones, and the import's WAL sets its pace. In E the like episode came after the load, and lasted 0.7 s, so part of E's gain may be that timing.
 
+The final code has a p99 of [41 to 73 ms](time-on-one-machine.md), at 26 MiB/s and over the full window.
+
 ## Costs
 
-- Beside edits, the load of 60M records takes at least 27 s instead of 12 to 25. Without edits it has no limit.
+- Beside edits, the load of 60M records takes at least 26 s instead of 12 to 25. Without edits it has no limit.
 - A flush of a sparse WAL segment took 0.34 ms on average instead of 0.24, on ext4 without a journal, and creating one 0.6 ms instead of 3.7. With a journal it should cost more; that was not measured. A recycled segment costs nothing more.
 - By arithmetic, a standby at 10,000 changes/s may have 0.15 GB more to replay after a power loss, or 2 s. That was not remeasured.
 

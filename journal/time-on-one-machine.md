@@ -2,7 +2,43 @@
 
 **Question.** With zone images, where does the rewrite of 60M records spend its time, and what does it do to the edits beside it?
 
-**Answer.** On `712a6fd0` the rewrite takes 23 and 40 s against a target of 75 s, and the headline p99 is 239 and 777 ms against 40 ms.
+**Answer.** On `d47542b4` the headline p99 is 41 to 73 ms against a target of 40, where `b32c5827` has 224 to 484. The rewrite [yields to edits](import-beside-edits.md), and takes 41 to 48 s instead of 24 to 47, against 75.
+
+## `b32c5827` against `d47542b4`
+
+`bench headline --zones 1M --records 60M --seed S`, alternating, each on a fresh default cluster of one idle machine with 32 virtual AMD EPYC cores. A variant of `scripts/trace-stalls.py` and collector logs ran beside all six.
+Every run read its values back. Only the last had time for `verify`, which was clean. The new commit also has other work, on the write path and the distribution.
+
+| Seed | Old, 400 | New, 400 | Old, 401 | New, 401 | Old, 402 | New, 402 |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Headline p99, ms** | **484** | **71** | **349** | **73** | **224** | **41** |
+| Neighbors: p50 / p99 | 17 / 305 | 18 / 55 | 15 / 207 | 16 / 55 | 15 / 164 | 15 / 32 |
+| The giant's edits | 20 / 339 | 20 / 66 | 17 / 235 | 18 / 67 | 17 / 169 | 17 / 40 |
+| Its settings | 20 / 484 | 21 / 71 | 17 / 349 | 18 / 73 | 17 / 224 | 17 / 41 |
+| The burst | 98 / 195 | 106 / 181 | 60 / 91 | 65 / 96 | 68 / 133 | 70 / 140 |
+| Worst p99 during the rewrite alone | 724 | 100 | 1,177 | 112 | 407 | 64 |
+| Slowest change | 985 | 274 | 1,490 | 185 | 799 | 193 |
+| Sort; load; the rest, s | 17; 23; 7 | 10; 29; 8 | 8; 11; 5 | 9; 29; 11 | 8; 18; 3 | 8; 26; 7 |
+| **First byte to visible, s** | **47** | **46** | **24** | **48** | **29** | **41** |
+| Disk writes meanwhile, with the edits', GB | 14.6 | 13.2 | 13.2 | 12.3 | 14.1 | 13.0 |
+| Steal | 0.13 | 0.20 | 0.01 | 0.01 | 0.01 | 0.01 |
+
+The phases of the new commit's worst run, seed 401. Cores and disk are the whole machine's. With three edge nodes there is no 90% mark; the last served the rewrite 0.3 s after its commit.
+
+| Phase | Seconds | Cores | Disk, MB/s | WAL, MiB/s | Longest flush, ms | Worst stream's p50 / p99, ms | Changes over 40 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Upload, sort and the burst | 0 to 9 | 18.7 | 126 | 3 | 6 | 22 / 43 | 17 |
+| Load and compilation | 9 to 38 | 13.9 | 291 | 29 | 96 | 23 / 122 | 536 |
+| Distribution and switch | 38 to 48 | 12.7 | 268 | 6 | 49 | 26 / 112 | 300 |
+| Edits alone | 48 to 120 | 8.7 | 39 | 2 | 7 | 16 / 26 | 0 |
+
+**The limit is about 12 s, so the rewrite takes four times that.** It adds 280 core-seconds, for the 23 cores that the edits leave, and writes 12.3 GB, or 10 s at the 1.27 GB/s of a test on a like machine.
+That takes the CPU time and bytes as given, and assumes that the phases overlap. The machine mostly waits, on purpose: the load runs at its rate limit, and the image's flushes yield.
+
+**What stands in the way of 40 ms.** In the two worse runs, episodes of 0.2 to 0.5 s remain in which a flush takes up to 111 ms at a low write rate; some samples show a standby's checkpointer in the write-back throttle.
+We attribute them to checkpoints' scattered pages. The best run had no flush over 19 ms. Its slow changes were those of the burst, and of the giant's switch, which takes 0.19 s.
+
+One `full-build --records 60M --no-verify` of the new commit, without edits, took 24.5 s when all records differ, 34.3 s when 1% do, and 16.0 s when none does. Why 1% took longer than all was not traced; it adds the patch's computation.
 
 ## Runs of `712a6fd0`
 
