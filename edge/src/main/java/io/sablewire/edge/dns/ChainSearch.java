@@ -18,7 +18,19 @@ import org.jspecify.annotations.Nullable;
 final class ChainSearch {
   private static final int BACKWARD_ONLY_STEP_COUNT = 4;
   private static final int MAX_QUERY_THREAD_STEP_COUNT = 64;
-  private static final int MAX_STEP_COUNT = 20_000;
+  private static final int MAX_SLICE_STEP_COUNT = 2_000;
+
+  /** How often one query may search on a thread that may block. */
+  static final int MAX_SLICE_COUNT = 10;
+
+  /** The search exceeds the step count of its thread. A repetition continues from the hints. */
+  static final class LongSearchException extends SlowReadException {
+    final long zoneId;
+
+    LongSearchException(long zoneId) {
+      this.zoneId = zoneId;
+    }
+  }
 
   /** The names that have a record of one chain. Its last member links to its first. */
   interface Chain {
@@ -69,6 +81,7 @@ final class ChainSearch {
   private final Hints hints;
   private final boolean mayBlock;
   private int stepCount;
+  private boolean hasWalkedForward;
 
   ChainSearch(ZoneReader zone, Hints hints, boolean mayBlock) {
     this.zone = zone;
@@ -79,13 +92,14 @@ final class ChainSearch {
   /** Counts the work of about {@code count} reads, and throws if the query has had its share. */
   void countSteps(int count) {
     stepCount += count;
-    if (!mayBlock && stepCount > MAX_QUERY_THREAD_STEP_COUNT) {
-      throw new SlowReadException();
-    }
-    if (stepCount > MAX_STEP_COUNT) {
+    if (stepCount > MAX_SLICE_STEP_COUNT && !hasWalkedForward) {
+      // Hashing leaves no hint, so a repetition would end at the same step.
       throw new IllegalStateException(
           "Cannot find a denial record of domain=%s within maxStepCount=%d"
-              .formatted(zone.getDomain(), MAX_STEP_COUNT));
+              .formatted(zone.getDomain(), MAX_SLICE_STEP_COUNT));
+    }
+    if (stepCount > (mayBlock ? MAX_SLICE_STEP_COUNT : MAX_QUERY_THREAD_STEP_COUNT)) {
+      throw new LongSearchException(zone.getZoneId());
     }
   }
 
@@ -116,6 +130,7 @@ final class ChainSearch {
         return null;
       }
       hints.addMember(zone.getZoneId(), forward);
+      hasWalkedForward = true;
       if (isInInterval(target, forward, next)) {
         return forward;
       }

@@ -57,6 +57,7 @@ public final class DnsResponder implements DnsHandler {
           TimeUnit.SECONDS,
           new ArrayBlockingQueue<>(MAX_SLOW_QUERY_COUNT),
           Thread.ofPlatform().name("dns-slow-", 1).daemon().factory());
+  private final ZoneTaskQueue longSearches = new ZoneTaskQueue(slowQueries);
   private final ResponseSender sender;
   private final Counter discardedQueries;
   private final Counter aliasFailures;
@@ -120,6 +121,8 @@ public final class DnsResponder implements DnsHandler {
     }
     try {
       sendAnswer(query, exchange, Stage.QUERY_THREAD);
+    } catch (ChainSearch.LongSearchException e) {
+      deferSearch(query, exchange, e.zoneId, 1);
     } catch (SlowReadException e) {
       deferQuery(query, exchange, Stage.DEFERRED);
     }
@@ -127,14 +130,37 @@ public final class DnsResponder implements DnsHandler {
 
   private void deferQuery(Query query, DnsExchange exchange, Stage stage) {
     try {
-      slowQueries.execute(() -> sendDeferredAnswer(query, exchange, stage));
+      slowQueries.execute(() -> sendDeferredAnswer(query, exchange, stage, 1));
     } catch (RejectedExecutionException e) {
-      // A resolver repeats a lost datagram, but may cache SERVFAIL.
-      if (exchange.isTcp()) {
-        sender.sendResponse(query, Response.createError(Rcode.SERVFAIL), exchange);
-      }
-      exchange.complete();
+      rejectQuery(query, exchange);
     }
+  }
+
+  /** Runs the next slice of a long search after the other queries that its zone has queued. */
+  private void deferSearch(Query query, DnsExchange exchange, long zoneId, int sliceNumber) {
+    if (sliceNumber > ChainSearch.MAX_SLICE_COUNT) {
+      if (logLimiter.tryAcquire()) {
+        LOG.warn(
+            "Cannot find a denial record of zoneId={} within maxSliceCount={}; replying with SERVFAIL",
+            zoneId,
+            ChainSearch.MAX_SLICE_COUNT);
+      }
+      sender.sendResponse(query, Response.createError(Rcode.SERVFAIL), exchange);
+      exchange.complete();
+      return;
+    }
+    longSearches.submitTask(
+        zoneId,
+        () -> sendDeferredAnswer(query, exchange, Stage.DEFERRED, sliceNumber),
+        () -> rejectQuery(query, exchange));
+  }
+
+  private void rejectQuery(Query query, DnsExchange exchange) {
+    // A resolver repeats a lost datagram, but may cache SERVFAIL.
+    if (exchange.isTcp()) {
+      sender.sendResponse(query, Response.createError(Rcode.SERVFAIL), exchange);
+    }
+    exchange.complete();
   }
 
   /** TCP replies keep their order, so the wait also ends when it delays later queries too long. */
@@ -145,9 +171,11 @@ public final class DnsResponder implements DnsHandler {
     var _ = waitEnd.thenRun(() -> deferQuery(query, exchange, Stage.AFTER_LOOKUP));
   }
 
-  private void sendDeferredAnswer(Query query, DnsExchange exchange, Stage stage) {
+  private void sendDeferredAnswer(Query query, DnsExchange exchange, Stage stage, int sliceNumber) {
     try {
       sendAnswer(query, exchange, stage);
+    } catch (ChainSearch.LongSearchException e) {
+      deferSearch(query, exchange, e.zoneId, sliceNumber + 1);
     } catch (RuntimeException e) {
       logFailure("Cannot send a deferred DNS response", e);
     }

@@ -24,7 +24,8 @@ record Nsec3Chain(ZoneReader zone, ChainSearch search, Bytes parameters)
   private static final BaseEncoding BASE32HEX = BaseEncoding.base32Hex().lowerCase().omitPadding();
   private static final int ITERATIONS_OFFSET = 2;
   private static final int SALT_OFFSET = 5;
-  private static final int HASHES_PER_STEP = 32;
+  private static final int SHA1_BLOCK_BYTES = 64;
+  private static final int SHA1_BLOCKS_PER_STEP = 32;
 
   @Override
   public int getType() {
@@ -82,7 +83,9 @@ record Nsec3Chain(ZoneReader zone, ChainSearch search, Bytes parameters)
   /** RFC 5155 section 5. */
   private NameKey computeOwner(NameKey name) {
     int iterationCount = DnssecRules.readIterationCount(parameters);
-    search.countSteps(1 + iterationCount / HASHES_PER_STEP);
+    // Each iteration hashes 20 bytes, the salt and at least 9 bytes of padding.
+    int blockCount = Math.ceilDiv(29 + parameters.length() - SALT_OFFSET, SHA1_BLOCK_BYTES);
+    search.countSteps(1 + iterationCount * blockCount / SHA1_BLOCKS_PER_STEP);
     MessageDigest sha1;
     try {
       sha1 = MessageDigest.getInstance("SHA-1");

@@ -25,8 +25,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.ExtendedFlags;
+import org.xbill.DNS.Message;
 import org.xbill.DNS.NSEC3PARAMRecord;
 import org.xbill.DNS.Name;
+import org.xbill.DNS.OPTRecord;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
 /** Compares searches in an opt-out NSEC3 zone with a sorted set, and counts their reads. */
@@ -36,7 +41,8 @@ class ChainSearchTest {
   private static final int SEARCH_COUNT = 2000;
   private static final String PARAMETERS = "1 0 2 abcd";
 
-  private final MemoryDnsStore store = new MemoryDnsStore();
+  private final ResponderFixture fixture = new ResponderFixture();
+  private final MemoryDnsStore store = fixture.store;
   private final Random random = new Random(1);
   private final NavigableSet<NameKey> members = new TreeSet<>();
   private final ChainSearch.Hints hints = new ChainSearch.Hints();
@@ -74,9 +80,49 @@ class ChainSearchTest {
   void movesALongSearchOffTheQueryThreadOnlyOnce() throws Exception {
     createZone(300, 100_000, _ -> generateHash().substring(0, 8));
     NameKey target = parseName("0".repeat(32));
-    assertThatThrownBy(() -> findMember(target, false)).isInstanceOf(SlowReadException.class);
+    assertThatThrownBy(() -> findMember(target, false))
+        .isInstanceOf(ChainSearch.LongSearchException.class);
     assertThat(findMember(target, true)).isEqualTo(members.last());
     assertThat(findMember(target, false)).isEqualTo(members.last());
+  }
+
+  @Test
+  void continuesASearchThatReachedTheStepLimit() throws Exception {
+    createZone(3000, 0, _ -> "");
+    store.canSeekBackward = false;
+    NameKey origin = createChain(true).getOrigin();
+    NameKey expected = Objects.requireNonNull(members.lower(origin));
+    NameKey target = parseName(expected + "0");
+    assertThatThrownBy(() -> runSlice(target, true))
+        .isInstanceOf(ChainSearch.LongSearchException.class);
+    assertThat(runSlice(target, true)).isEqualTo(expected);
+  }
+
+  /** The hash of the query name is about 35,000 members after that of the apex. */
+  @Test
+  void repliesServfailAfterTheLastSliceAndContinuesInTheNextQuery() throws Exception {
+    createZone(50_000, 0, _ -> "");
+    store.canSeekBackward = false;
+    fixture.allowsDeferral = true;
+    Message query = AnswerCase.createQuery("a.z.", Type.A);
+    query.addRecord(new OPTRecord(1232, 0, 0, ExtendedFlags.DO), Section.ADDITIONAL);
+    assertThat(fixture.sendQuery(query, true).getRcode()).isEqualTo(Rcode.SERVFAIL);
+    Message reply = fixture.sendQuery(query, true);
+    assertThat(reply.getRcode()).isEqualTo(Rcode.NXDOMAIN);
+    assertThat(reply.getSection(Section.AUTHORITY))
+        .filteredOn(record -> record.getType() == Type.NSEC3)
+        .hasSize(3);
+  }
+
+  @Test
+  void limitsTheHashingOfOneQuery() throws Exception {
+    createZone(1, 0, _ -> "");
+    ZoneReader zone = new ZoneReader(store, DOMAIN, ZONE_ID);
+    Bytes parameters = RdataCodec.parse(Type.NSEC3PARAM, "1 0 150 " + "ab".repeat(255));
+    Nsec3Chain chain = new Nsec3Chain(zone, new ChainSearch(zone, hints, true), parameters);
+    assertThatThrownBy(() -> chain.proveTypes(parseName("a.".repeat(110)), _ -> {}))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("maxStepCount=2000");
   }
 
   @Test
@@ -91,17 +137,39 @@ class ChainSearchTest {
     }
   }
 
+  /** Repeats a long search as the responder does. */
   private NameKey findMember(NameKey target, boolean mayBlock) {
+    for (int sliceNumber = 1; ; sliceNumber++) {
+      try {
+        return runSlice(target, mayBlock);
+      } catch (ChainSearch.LongSearchException e) {
+        if (!mayBlock || sliceNumber == ChainSearch.MAX_SLICE_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private NameKey runSlice(NameKey target, boolean mayBlock) {
+    Nsec3Chain chain = createChain(mayBlock);
+    return chain.search().findMember(chain, target);
+  }
+
+  private Nsec3Chain createChain(boolean mayBlock) {
     ZoneReader zone = new ZoneReader(store, DOMAIN, ZONE_ID);
     ChainSearch search = new ChainSearch(zone, hints, mayBlock);
-    return search.findMember(
-        new Nsec3Chain(zone, search, RdataCodec.parse(Type.NSEC3PARAM, PARAMETERS)), target);
+    return new Nsec3Chain(zone, search, RdataCodec.parse(Type.NSEC3PARAM, PARAMETERS));
   }
 
   private void createZone(int memberCount, int otherCount, IntFunction<String> otherLabels)
       throws IOException, NoSuchAlgorithmException {
     if (members.isEmpty()) {
-      store.addZone("z.", ZoneStatus.ACTIVE, 1, "{\"presigned\":true}", "");
+      store.addZone(
+          "z.",
+          ZoneStatus.ACTIVE,
+          1,
+          "{\"presigned\":true}",
+          "@ 60 NSEC3PARAM " + PARAMETERS + "\n");
     }
     store.keys.tailMap(EdgeKeys.getNameKey(ZONE_ID, NameKey.APEX), false).clear();
     members.clear();
