@@ -27,6 +27,10 @@ The cost of keeping it: on a connection whose queue is 1 s old, a query for a co
 - Cloudflare: an export's apex CNAME, filters, batch, PUT, duplicates, `/import` and `/export`.
 - By reading only: a deferred answer passes the rate limiter once, in `ResponseSender`.
 
-## Left as it is
+## Fixed in a second pass
 
-NODATA for a target that does not exist has the zone's negative TTL, which can exceed the target's.
+- NODATA had the zone's negative TTL, which could exceed the target's. The SOA and the NSEC now have the lowest TTL of the chain (`AliasAnswerTest`).
+- `notify_targets` could be set on a zone with an ALIAS. An index would need a migration that rewrites the segments of every large zone, so that write scans the zone first (`AliasTest`): 0.7 s for 800,000 records, in one run.
+  An ALIAS that is added during the scan, or restored by a rollback, still passes; transfers then get REFUSED.
+- A transfer checks its first page, up to 32,768 RRsets or 1 MiB, before its first message. A scan of more would delay that message for every large zone.
+- A local cluster dropped the documentation ranges and served loopback. It now does the reverse; the API's `--allowed-networks`, which allows connections, is unchanged.

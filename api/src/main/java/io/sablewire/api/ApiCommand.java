@@ -40,6 +40,7 @@ import io.sablewire.api.routes.RollbackRoutes;
 import io.sablewire.api.routes.ZoneRoutes;
 import io.sablewire.api.secondary.SecondaryZones;
 import io.sablewire.api.status.StatusReader;
+import io.sablewire.api.transfer.AliasCheckingWriter;
 import io.sablewire.api.transfer.Notifier;
 import io.sablewire.api.transfer.TransferOptions;
 import io.sablewire.api.write.WindowedWriter;
@@ -207,7 +208,9 @@ public final class ApiCommand implements Callable<Integer> {
         "revocation-reconciler", new RevocationReconciler(revocations, accounts)::runChecks);
     KeyGenerator keyGenerator = new KeyGenerator(cipher.deriveDnssecCipher());
     ZoneWriter settingsWriter =
-        checkAddresses.apply(addDefaults.apply(new SwitchingWriter(writer, keyGenerator)));
+        checkAddresses.apply(
+            new AliasCheckingWriter(
+                addDefaults.apply(new SwitchingWriter(writer, keyGenerator)), database));
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
     KeyScheduler keyScheduler = new KeyScheduler(writer, zones, statusReader, dnssecOptions);

@@ -54,8 +54,8 @@ final class TransferEncoder {
     questionEnd = buffer.put(response.toWire()).position();
   }
 
-  /** Adds the records of {@code rrset} at {@code owner}, with {@code ttl}. */
-  void addRRset(NameKey owner, RRset rrset, int ttl) {
+  /** Refuses the transfer if no secondary could serve {@code rrset}. */
+  void checkRRset(NameKey owner, RRset rrset) {
     if (rrset.type() == RecordTypes.ALIAS) {
       // Its addresses change without a new serial. The client discards the earlier messages.
       throw new RcodeException(
@@ -63,6 +63,11 @@ final class TransferEncoder {
           "A zone with an ALIAS cannot be transferred: "
               + DnsName.fromName(response.getQuestion().getName()).resolve(owner));
     }
+  }
+
+  /** Adds the records of {@code rrset} at {@code owner}, with {@code ttl}. */
+  void addRRset(NameKey owner, RRset rrset, int ttl) {
+    checkRRset(owner, rrset);
     rrset.visitRecords(
         (rdata, start, end) -> {
           int maxBytes = owner.bytes().length() + RECORD_HEADER_BYTES + end - start;

@@ -6,6 +6,7 @@ import io.sablewire.core.compile.QuerySettings;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.zonedb.history.RRsetChange;
@@ -54,6 +55,9 @@ final class ZoneTransfer {
   }
 
   void sendZone(ZoneStream stream) {
+    for (NameRecords records : stream.getFirstNames()) {
+      records.rrsets().forEach(rrset -> encoder.checkRRset(records.name(), rrset));
+    }
     Zone zone = stream.getZone();
     isPresigned = DnssecRules.isPresigned(zone.settings());
     int minTtl = getMinTtl(zone);

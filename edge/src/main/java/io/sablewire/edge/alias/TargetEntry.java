@@ -69,16 +69,12 @@ record TargetEntry(@Nullable Resolution resolution, @Nullable Failure failure) {
     Resolution usable = findUsableResolution(nowMillis);
     if (usable != null && isFresh(nowMillis)) {
       int ttl = usable.ttl() - (int) (computeAgeMillis(usable.resolvedAt(), nowMillis) / 1000);
-      return new TargetAnswer(State.OK, usable.createRRset(type, ttl), null, usable.resolvedAt());
+      return usable.createAnswer(State.OK, type, ttl, null);
     }
     String error = failure == null ? "The resolver has not answered yet" : failure.error();
     return usable == null
         ? TargetAnswer.createFailure(error)
-        : new TargetAnswer(
-            State.STALE,
-            usable.createRRset(type, Math.min(usable.ttl(), MAX_STALE_TTL)),
-            error,
-            usable.resolvedAt());
+        : usable.createAnswer(State.STALE, type, Math.min(usable.ttl(), MAX_STALE_TTL), error);
   }
 
   @Nullable Resolution findUsableResolution(long nowMillis) {

@@ -34,14 +34,15 @@ record AliasResolver(TargetSource externalTargets, boolean mayWait) {
       if (!response.isAuthoritative) {
         return externalTargets.findAnswer(new TargetKey(zoneId, name, type), mayWait).limitTtl(ttl);
       }
-      if (response.entries.getLast().rrset().type() == Type.SOA) {
-        return new TargetAnswer(TargetAnswer.State.OK, null, null, null);
-      }
       ttl = Math.min(ttl, QueryResolver.computeFlattenedTtl(response.entries));
+      if (response.entries.getLast().rrset().type() == Type.SOA) {
+        int negativeTtl = Math.min(ttl, response.entries.getLast().ttl());
+        return new TargetAnswer(TargetAnswer.State.OK, null, negativeTtl, null, null);
+      }
       RRset last = findLastAnswer(response.entries);
       if (last.type() == type) {
         return new TargetAnswer(
-            TargetAnswer.State.OK, new RRset(type, ttl, last.encodedRdata()), null, null);
+            TargetAnswer.State.OK, new RRset(type, ttl, last.encodedRdata()), 0, null, null);
       }
       name = DnsName.fromRdata(last.rdata().getFirst());
     }

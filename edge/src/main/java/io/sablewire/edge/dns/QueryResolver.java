@@ -218,6 +218,7 @@ final class QueryResolver {
   /** Answers a query for which a name with {@code alias} has none of its {@code otherRRsets}. */
   private void addAliasAnswer(WireName name, RRset alias, List<RRset> otherRRsets) {
     int type = queryType == Type.ANY ? Type.A : queryType;
+    int maxNegativeTtl = Integer.MAX_VALUE;
     if (NameRecords.isAddressType(type)) {
       if (aliasResolver == null) {
         addRRset(Section.ANSWER, name.wire(), alias, true);
@@ -239,12 +240,13 @@ final class QueryResolver {
         addAnswer(name, answer.addresses());
         return;
       }
+      maxNegativeTtl = Math.max(answer.negativeTtl(), zone.getMetadata().minTtl());
     }
     // A resolver would use a bitmap without an address type to deny it (RFC 8198).
     List<Integer> types = listTypes(otherRRsets);
     types.addAll(List.of(Type.A, Type.AAAA));
     types.remove(Integer.valueOf(type));
-    addNegativeAnswer(name, Rcode.NOERROR, types);
+    addNegativeAnswer(name, Rcode.NOERROR, types, maxNegativeTtl);
   }
 
   private static boolean isReplacedBySigner(int type) {
@@ -308,11 +310,16 @@ final class QueryResolver {
 
   /** After an alias, {@code rcode} describes the last name of the chain (RFC 6604). */
   private void addNegativeAnswer(WireName name, int rcode, List<Integer> types) {
+    addNegativeAnswer(name, rcode, types, Integer.MAX_VALUE);
+  }
+
+  private void addNegativeAnswer(WireName name, int rcode, List<Integer> types, int maxTtl) {
     response.rcode = rcode;
-    response.denial = isSigned ? new Response.Denial(name.wire(), types) : null;
     RRset soa = zone.readSoa();
+    int ttl = Math.min(soa.ttl(), maxTtl);
+    response.denial = isSigned ? new Response.Denial(name.wire(), types, ttl) : null;
     byte[] apex = name.getSuffix(zone.getDomain());
-    response.entries.add(new Entry(Section.AUTHORITY, apex, soa, soa.ttl(), true));
+    response.entries.add(new Entry(Section.AUTHORITY, apex, soa, ttl, true));
   }
 
   /** Adds the DNAME and the synthesized CNAME, and returns the target (RFC 6672 section 3.2). */
@@ -352,7 +359,8 @@ final class QueryResolver {
     if (isSigned && delegation.ds() != null) {
       addRRset(Section.AUTHORITY, owner, delegation.ds(), true);
     } else if (isSigned) {
-      response.denial = new Response.Denial(owner, List.of(Type.NS));
+      response.denial =
+          new Response.Denial(owner, List.of(Type.NS), zone.getMetadata().negativeTtl());
     }
     addGlue(delegation.nameservers(), cut);
   }

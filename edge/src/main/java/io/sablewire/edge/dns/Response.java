@@ -42,7 +42,7 @@ final class Response {
 
   /** States that {@code owner} answers only for {@code types}, which a signed response proves. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record Denial(byte[] owner, List<Integer> types) {}
+  record Denial(byte[] owner, List<Integer> types, int ttl) {}
 
   final List<Entry> entries = new ArrayList<>(4);
   int rcode = Rcode.NOERROR;

@@ -61,7 +61,7 @@ final class ResponseSigner {
       ZoneReader zone,
       Response.Denial denial,
       boolean isOverloaded) {
-    int ttl = zone.getMetadata().negativeTtl();
+    int ttl = denial.ttl();
     RRset nsec =
         CompactDenial.createNsec(
             WireName.toLowerCase(denial.owner()),

@@ -135,7 +135,7 @@ class TargetCacheTest {
     int type = isIpv6 ? Type.AAAA : Type.A;
     lookup = key -> createResolution(key, address);
     assertThat(queryTarget(createKey(1, "private", type)))
-        .isEqualTo(new TargetAnswer(State.OK, null, null, now));
+        .isEqualTo(new TargetAnswer(State.OK, null, 100, null, now));
     lookup = key -> createResolution(key, address, publicAddress);
     assertThat(listAddresses(queryTarget(createKey(1, "mixed", type))))
         .containsExactly(publicAddress);

@@ -42,6 +42,8 @@ class AliasAnswerTest {
         chain 300 ALIAS cname.b.
         dname 300 ALIAS www.old.b.
         absent 300 ALIAS absent.b.
+        no-address 300 ALIAS no-address.example.
+        absent-behind-cname 300 ALIAS dangling.b.
         external 300 ALIAS cdn.example.
         leaving 300 ALIAS leaving.b.
         delegated 300 ALIAS x.sub.b.
@@ -63,6 +65,7 @@ class AliasAnswerTest {
         """
         www 200 AAAA 2001:db8::2
         cname 7 CNAME short.a.
+        dangling 3 CNAME absent
         old 200 DNAME a.
         leaving 20 CNAME cdn.example.
         sub 200 NS ns.example.
@@ -130,11 +133,25 @@ class AliasAnswerTest {
     assertThat(Rcode.string(response.rcode) + answers).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"no-address.a., A, 4", "absent-behind-cname.a., A, 3", "short.a., AAAA, 10"})
+  void deniesAddressesForTheLowestTtlOfTheChain(String name, String type, int expectedTtl) {
+    Query.Question question =
+        new Query.Question(DnsName.parse(name).key().toWire(), Type.value(type), DClass.IN);
+    Response response =
+        QueryResolver.resolveQuestion(
+            store, question, null, new AliasResolver(AliasAnswerTest::findExternalAnswer, true));
+    assertThat(response.entries).extracting(Response.Entry::ttl).containsExactly(expectedTtl);
+  }
+
   private static TargetAnswer findExternalAnswer(TargetKey key, boolean mayWait) {
+    if (key.target().toString().startsWith("no-address")) {
+      return new TargetAnswer(TargetAnswer.State.OK, null, 4, null, null);
+    }
     RRset addresses = new RRset(Type.A, 50, List.of(RdataCodec.parse(Type.A, "11.0.0.1")));
     return key.target().toString().startsWith("failing")
         ? TargetAnswer.createFailure("The resolver did not answer")
-        : new TargetAnswer(TargetAnswer.State.OK, addresses, null, null);
+        : new TargetAnswer(TargetAnswer.State.OK, addresses, 0, null, null);
   }
 
   /** The store's parser needs an ALIAS in the RFC 3597 form. */

@@ -76,7 +76,7 @@ class AliasWaitTest {
                 throw new PendingLookupException(slowLookup);
               }
               return new TargetAnswer(
-                  slowLookup.isDone() ? State.STALE : State.OK, null, null, null);
+                  slowLookup.isDone() ? State.STALE : State.OK, null, 0, null, null);
             });
     CompletableFuture<ResolveTargetsReply> reply =
         service.createReply(

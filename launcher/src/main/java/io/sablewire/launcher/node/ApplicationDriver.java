@@ -132,9 +132,13 @@ record ApplicationDriver(NodeContext context) implements RoleDriver {
         && layout.nodes().stream()
             .map(NodeSpec::host)
             .allMatch(ClusterLayout.LOOPBACK_HOST::equals)) {
-      flags.put(
-          node.role() == Role.API ? "allowed-networks" : "alias-allowed-networks",
-          "127.0.0.0/8,::1/128");
+      if (node.role() == Role.API) {
+        flags.put("allowed-networks", "127.0.0.0/8,::1/128");
+      } else {
+        // The documentation ranges. An edge node only serves these addresses.
+        flags.put(
+            "alias-allowed-networks", "192.0.2.0/24,198.51.100.0/24,203.0.113.0/24,2001:db8::/32");
+      }
     }
     context.findSettings().forEach((flag, value) -> flags.replaceValues(flag, List.of(value)));
     return flags;

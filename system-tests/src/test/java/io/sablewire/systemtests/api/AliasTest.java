@@ -104,6 +104,21 @@ class AliasTest {
   }
 
   @Test
+  void servesTheDocumentationRangesButConnectsToNone() {
+    TestZone zone = operator.createZone();
+    resolver.putTarget(
+        "documentation.example.", 3600, "192.0.2.1", "127.0.0.1", "10.0.0.1", "2001:db8::1", "::1");
+    editRRsets(zone, formatRRset("~", "ALIAS", "documentation.example."));
+    waitUntilAnswer(zone.name(), Type.A, "192.0.2.1");
+    waitUntilAnswer(zone.name(), Type.AAAA, "2001:db8:0:0:0:0:0:1");
+    // An explanation saves nothing, so no NOTIFY is sent even if the address were accepted.
+    operator
+        .send(
+            "POST", zone.getPath() + "/explain", "{'settings':{'notify_targets':['192.0.2.1:53']}}")
+        .expectProblem(422, "not a public address");
+  }
+
+  @Test
   void answersTheFirstQueryOfAColdTarget() {
     TestZone zone = operator.createZone();
     // The wait for a lookup is bounded, so a saturated machine may miss it for some targets.
@@ -300,9 +315,23 @@ class AliasTest {
     transfer.addRecord(
         Record.fromString(apex, Type.SOA, DClass.IN, 0, ". . 0 0 0 0 0", apex), Section.AUTHORITY);
     assertThat(primary.send(transfer).getRcode()).isEqualTo(Rcode.REFUSED);
+    // The first message refuses, although the ALIAS would be in a later one.
+    importText(zone, "$TTL 60\n$GENERATE 1-10000 h$ A 192.0.2.1\nzz ALIAS www\n");
+    assertThat(primary.send(transfer).getRcode()).isEqualTo(Rcode.REFUSED);
 
     TestZone notifying = operator.createZone();
     String target = "127.0.0.1:" + (ports.getBasePort() + 2);
+    // The ALIAS is beyond the first page of the scan.
+    importText(notifying, "$TTL 60\n$GENERATE 1-40000 h$ A 192.0.2.1\nzz ALIAS www\n");
+    String settings = "{'settings':{'notify_targets':['%s']}}".formatted(target);
+    operator
+        .send("PATCH", notifying.getPath(), settings)
+        .expectProblem(422, "zz." + notifying.name());
+    operator
+        .createCustomer("stranger")
+        .send("PATCH", notifying.getPath(), settings)
+        .expectStatus(404);
+    editRRsets(notifying, "{'name':'zz.~','type':'ALIAS','delete':true}");
     api.updateSettings(notifying.id(), Map.of("notify_targets", List.of(target))).join();
     operator
         .patchRRsets(notifying, formatRRset("~", "ALIAS", "www.~"))

@@ -97,6 +97,11 @@ public final class ZoneStream implements AutoCloseable {
     return version;
   }
 
+  /** Returns the names that are already in memory, which are all names of a small zone. */
+  public List<NameRecords> getFirstNames() {
+    return firstPage.names();
+  }
+
   /**
    * Passes every name that has records to {@code consumer}, in key order, while another thread
    * reads the next page. Each call passes the same names.
