@@ -931,10 +931,10 @@ components:
             properties:
               state:
                 type: string
-                enum: ["off", signed, zsk_publishing, zsk_retiring, ksk_publishing, awaiting_ds, ksk_retiring, awaiting_ds_removal, disabling]
+                enum: ["off", signed, zsk_publishing, zsk_retiring, ksk_publishing, awaiting_ds, ksk_retiring, awaiting_ds_removal, disabling, presigned]
               ds: {type: array, items: {type: string}, description: The RDATA of the records that the parent should have}
               dnskeys: {type: array, items: {type: string}, description: The RDATA of the zone's own keys}
-              due_at: {type: [string, "null"], format: date-time, description: "The end of the state's wait, once every edge node serves the state"}
+              due_at: {type: [string, "null"], format: date-time, description: "The end of the state's wait, once every edge node serves the state. In `presigned`, the first expiration of an apex signature"}
               version: {$ref: "#/components/schemas/Version"}
     AccountState:
       description: The account's limits and usage

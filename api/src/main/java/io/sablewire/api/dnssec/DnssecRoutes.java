@@ -14,7 +14,10 @@ import io.sablewire.core.dnssec.KeySet;
 import io.sablewire.core.dnssec.SigningState;
 import io.sablewire.core.dnssec.ZoneKey;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.zonedb.query.ZoneQueries;
@@ -24,10 +27,12 @@ import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.DNSKEYRecord;
 import org.xbill.DNS.Type;
 
 /** Shows a zone's public keys, starts rollovers and takes confirmations of its DS records. */
@@ -57,6 +62,25 @@ public final class DnssecRoutes implements RouteGroup {
           Objects.toString(keys.dueAt(), null),
           version);
     }
+
+    /** Lists a DS for each key with the SEP flag. It is due when an apex signature expires. */
+    static DnssecBody fromSignedApex(DnsName domain, NameRecords apex, long version) {
+      List<Bytes> dnskeys = apex.listRdata(Type.DNSKEY);
+      Instant now = Instant.now();
+      return new DnssecBody(
+          "presigned",
+          dnskeys.stream()
+              .filter(key -> (key.array()[1] & DNSKEYRecord.Flags.SEP_KEY) != 0)
+              .map(key -> RdataCodec.format(Type.DS, ZoneKey.computeDs(domain, key)))
+              .toList(),
+          dnskeys.stream().map(key -> RdataCodec.format(Type.DNSKEY, key)).toList(),
+          apex.listRdata(Type.RRSIG).stream()
+              .map(rrsig -> DnssecRules.readExpiration(rrsig, now))
+              .min(Instant::compareTo)
+              .map(Instant::toString)
+              .orElse(null),
+          version);
+    }
   }
 
   private final ZoneWriter writer;
@@ -81,7 +105,19 @@ public final class DnssecRoutes implements RouteGroup {
 
   private ApiResponse getKeys(ApiRequest request) throws SQLException {
     ZoneRow row = ZoneAccess.readZone(zones, request);
-    return ApiResponse.ok(DnssecBody.from(row.zone(), row.domainVersion()));
+    if (!DnssecRules.isPresigned(row.zone().settings())) {
+      return ApiResponse.ok(DnssecBody.from(row.zone(), row.domainVersion()));
+    }
+    return ApiResponse.ok(
+        DnssecBody.fromSignedApex(row.zone().domain(), readApex(row.zone()), row.domainVersion()));
+  }
+
+  private NameRecords readApex(Zone zone) {
+    try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
+      return ZoneView.findZone(snapshot, zone.domain(), zone.id())
+          .map(view -> view.readName(NameKey.APEX))
+          .orElse(new NameRecords(NameKey.APEX, List.of()));
+    }
   }
 
   private ApiResponse startRollover(ApiRequest request) throws SQLException {
@@ -101,11 +137,7 @@ public final class DnssecRoutes implements RouteGroup {
 
   /** Returns the tags of the zone's own keys and of other signers' keys. */
   private List<Integer> listKeyTags(Zone zone) {
-    List<Bytes> dnskeys = new ArrayList<>();
-    try (PostgresSnapshot snapshot = zones.openSnapshot(zone.domain())) {
-      ZoneView.findZone(snapshot, zone.domain(), zone.id())
-          .ifPresent(view -> dnskeys.addAll(view.readName(NameKey.APEX).listRdata(Type.DNSKEY)));
-    }
+    List<Bytes> dnskeys = new ArrayList<>(readApex(zone).listRdata(Type.DNSKEY));
     KeySet keys = KeySet.find(zone.settings());
     if (keys != null) {
       keys.listKeys().forEach(key -> dnskeys.add(key.dnskeyRdata()));

@@ -87,11 +87,22 @@ public final class PresignedPolicy {
       }
       return patch;
     }
-    if (!DnssecRules.isPresigned(live.settings())) {
+    return clearPresigned(live.settings(), patch);
+  }
+
+  /**
+   * A point lacks {@code presigned} only if its zone was unsigned. An IXFR may have set it since.
+   */
+  static ObjectNode resolveUndoPatch(ZoneSettings live, ObjectNode patch) {
+    return patch.has(Setting.PRESIGNED.toString()) ? patch : clearPresigned(live, patch);
+  }
+
+  private static ObjectNode clearPresigned(ZoneSettings live, ObjectNode patch) {
+    if (!DnssecRules.isPresigned(live)) {
       return patch;
     }
     // Naming the apex settings puts their signed values into the rollback point.
-    ObjectNode resolved = live.settings().toStoredJson();
+    ObjectNode resolved = live.toStoredJson();
     resolved.retain(
         Stream.of(Setting.values())
             .filter(

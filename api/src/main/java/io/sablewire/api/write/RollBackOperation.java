@@ -1,5 +1,6 @@
 package io.sablewire.api.write;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sablewire.api.write.WriteRequest.RollBack;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
@@ -52,7 +53,11 @@ final class RollBackOperation extends WriteOperation<RollBack> {
   @Override
   WriteResult computeResult(WorkingSet rows) {
     ZoneRow row = new ResultFactory(rows).getZone(request.target());
-    WriteResult result = RollbackTarget.createResult(rows, row, getTarget().getPoint(rows));
+    WorkingSet.RollbackPoint point = getTarget().getPoint(rows);
+    ObjectNode patch =
+        PresignedPolicy.resolveUndoPatch(
+            row.zone().settings(), RollbackTarget.parseUndoPatch(point));
+    WriteResult result = RollbackTarget.createResult(rows, row, point, patch);
     JobCommit.checkJob(rows, request.target().zoneId(), request.job());
     getTarget().checkRecordIdCount(rows);
     return result;

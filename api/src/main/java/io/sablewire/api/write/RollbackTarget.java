@@ -1,5 +1,6 @@
 package io.sablewire.api.write;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sablewire.api.write.WriteException.Reason;
 import io.sablewire.core.model.Change.Kind;
 import io.sablewire.core.model.ZoneSettings;
@@ -48,12 +49,20 @@ record RollbackTarget(long zoneId, long version, boolean skipsRecordIds) {
    * Returns the change that gives the zone {@code row} the records and settings of {@code point}.
    */
   static WriteResult createResult(WorkingSet rows, ZoneRow row, WorkingSet.RollbackPoint point) {
+    return createResult(rows, row, point, parseUndoPatch(point));
+  }
+
+  static WriteResult createResult(
+      WorkingSet rows, ZoneRow row, WorkingSet.RollbackPoint point, ObjectNode patch) {
     return new ResultFactory(rows)
         .updateZone(
             row.withGeneration(point.generation(), point.rrsetCount()),
             Kind.IMPORT,
             row.zone().status(),
-            SecondaryPolicy.resolveUndoPatch(
-                row.zone().settings(), ZoneSettings.parse(point.undoSettings()).toStoredJson()));
+            SecondaryPolicy.resolveUndoPatch(row.zone().settings(), patch));
+  }
+
+  static ObjectNode parseUndoPatch(WorkingSet.RollbackPoint point) {
+    return ZoneSettings.parse(point.undoSettings()).toStoredJson();
   }
 }

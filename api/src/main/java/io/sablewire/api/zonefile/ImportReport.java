@@ -8,6 +8,7 @@ import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.Serials;
 import io.sablewire.core.model.Setting;
 import io.sablewire.core.model.ZoneSettings;
 import io.sablewire.core.rdata.RdataCodec;
@@ -123,6 +124,23 @@ final class ImportReport {
     return new ZoneFileException(
         firstSignatureLine,
         "the zone has signatures, but its apex lacks one of SOA, NS, DNSKEY, an RRSIG of the SOA, and NSEC or NSEC3PARAM. Sign it again, or import it unsigned with ?allow_lossy=true (--allow-lossy)");
+  }
+
+  /** Warns if the file's signatures replace the zone's without a newer serial, which is signed. */
+  synchronized void checkSignedSerial(ZoneSettings zoneSettings) {
+    if (!isSignedFile() || !DnssecRules.isPresigned(zoneSettings)) {
+      return;
+    }
+    long serial = settings.path(Setting.SOA_SERIAL.toString()).asLong();
+    long zoneSerial = zoneSettings.getValue(Setting.SOA_SERIAL, Setting.Input.NONE).longValue();
+    if (!Serials.isNewer(serial, zoneSerial)) {
+      addWarning(
+          WarningCause.UNCHANGED_SERIAL,
+          firstSignatureLine,
+          () ->
+              "the signed serial=%d is not newer than the zone's serial=%d, so secondaries keep their old signatures until those expire: sign with a higher serial"
+                  .formatted(serial, zoneSerial));
+    }
   }
 
   void markAlias() {

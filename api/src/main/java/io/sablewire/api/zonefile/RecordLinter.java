@@ -6,6 +6,8 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.rdata.RdataCodec;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -33,6 +35,8 @@ final class RecordLinter {
       Name origin,
       String comment,
       String attachedComment) {}
+
+  private static final Duration MIN_SIGNATURE_VALIDITY = Duration.ofDays(3);
 
   /** Three octal digits after an unescaped backslash, or any other escape. */
   private static final Pattern ESCAPE = Pattern.compile("\\\\([01][0-7]{2}|.)");
@@ -106,7 +110,9 @@ final class RecordLinter {
         && isStored
         && DnssecRules.isZoneSignature(domain, domain.relativize(owner), type, entry.rdata())) {
       checkSignature(
-          line, owner.equals(domain) && DnssecRules.readCoveredType(entry.rdata()) == Type.SOA);
+          line,
+          entry.rdata(),
+          owner.equals(domain) && DnssecRules.readCoveredType(entry.rdata()) == Type.SOA);
     }
     String error = RdataCodec.findPortabilityError(type, entry.rdata());
     if (error != null) {
@@ -130,9 +136,19 @@ final class RecordLinter {
     }
   }
 
-  private void checkSignature(long line, boolean coversSoa) {
+  private void checkSignature(long line, Bytes rrsig, boolean coversSoa) {
     if (report.keepsSignatures()) {
       report.addSignatureLine(line, coversSoa);
+      Instant now = Instant.now();
+      Instant expiration = DnssecRules.readExpiration(rrsig, now);
+      if (expiration.isBefore(now.plus(MIN_SIGNATURE_VALIDITY))) {
+        report.addWarning(
+            WarningCause.EXPIRING_SIGNATURE,
+            line,
+            () ->
+                "this signature %s at %s, after which validating resolvers reject its RRset: sign the zone again"
+                    .formatted(expiration.isBefore(now) ? "expired" : "expires", expiration));
+      }
       return;
     }
     report.addWarning(

@@ -12,6 +12,8 @@ enum WarningCause {
   DIFFERENT_TTLS,
   UNPORTABLE_DATA,
   UNPUBLISHED_KEY,
+  EXPIRING_SIGNATURE,
+  UNCHANGED_SERIAL,
   CLOUDFLARE_TAGS,
   /** A lossy cause in a record that is not stored, such as the SOA. */
   UNSTORED_RECORD,
@@ -46,6 +48,8 @@ enum WarningCause {
           DIFFERENT_TTLS,
           UNPORTABLE_DATA,
           UNPUBLISHED_KEY,
+          EXPIRING_SIGNATURE,
+          UNCHANGED_SERIAL,
           CLOUDFLARE_TAGS,
           UNSTORED_RECORD ->
           false;

@@ -368,6 +368,9 @@ final class ZoneImporter implements AutoCloseable {
               createTarget(job, isPacked, differences));
       RangeLoader.Counts counts = load.compareNames();
       loadReport.checkNotifyTargets(settings);
+      if (differences.hasDifference()) {
+        loadReport.checkSignedSerial(settings);
+      }
       if (counts.rrsets().needsConfirmation() && !request.mode().allowsMassDeletion()) {
         throw createMassDeletionError(domain, counts.rrsets());
       }

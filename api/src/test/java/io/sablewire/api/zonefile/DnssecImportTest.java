@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +46,29 @@ class DnssecImportTest {
     String text = SIGNED_ZONE.replace("PARAM 1 0", "PARAM 1 1") + added.replace('~', '\n');
     assertThatThrownBy(() -> ParsedZone.parse("example.com", text.getBytes(UTF_8), 4096, true))
         .hasMessageContaining(expectedReason);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, signature expired at", "1, signature expires at", "10, ''"})
+  void warnsOfASignatureThatExpiresSoon(int remainingDayCount, String expectedWarning)
+      throws Exception {
+    long expiration = Instant.now().plus(Duration.ofDays(remainingDayCount)).getEpochSecond();
+    String text =
+        """
+        $TTL 60
+        @ SOA a.example. b.example. 1 2 3 4 5
+          NS a.example.
+          DNSKEY 257 3 13 AAAA
+          NSEC example.com. NS SOA RRSIG NSEC DNSKEY
+          RRSIG SOA 13 2 60 %d 1 1 example.com. AAAA
+        """
+            .formatted(expiration);
+    assertThat(
+            ParsedZone.parse("example.com", text.getBytes(UTF_8), 4096, true)
+                .report()
+                .getWarnings())
+        .hasSize(expectedWarning.isEmpty() ? 0 : 1)
+        .allMatch(warning -> warning.line() == 6 && warning.message().contains(expectedWarning));
   }
 
   @Test

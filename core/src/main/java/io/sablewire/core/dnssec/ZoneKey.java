@@ -63,10 +63,15 @@ public record ZoneKey(Bytes dnskeyRdata, Bytes encryptedPrivateKey) {
 
   /** Returns the RDATA of the DS record with a SHA-256 digest. */
   public Bytes computeDs(DnsName domain) {
-    return computeDs(domain, DNSSEC.Digest.SHA256);
+    return computeDs(domain, dnskeyRdata);
   }
 
-  private Bytes computeDs(DnsName domain, int digestType) {
+  /** Returns the SHA-256 DS of a key of any algorithm. */
+  public static Bytes computeDs(DnsName domain, Bytes dnskeyRdata) {
+    return computeDs(domain, dnskeyRdata, DNSSEC.Digest.SHA256);
+  }
+
+  private static Bytes computeDs(DnsName domain, Bytes dnskeyRdata, int digestType) {
     Name owner = domain.toName();
     return Bytes.wrap(
         new DSRecord(owner, DClass.IN, 0, digestType, createRecord(owner, dnskeyRdata))
@@ -78,7 +83,7 @@ public record ZoneKey(Bytes dnskeyRdata, Bytes encryptedPrivateKey) {
     int digestType =
         dsRdata.length() > DS_DIGEST_TYPE_OFFSET ? dsRdata.array()[DS_DIGEST_TYPE_OFFSET] : 0;
     return (digestType == DNSSEC.Digest.SHA256 || digestType == DNSSEC.Digest.SHA384)
-        && dsRdata.equals(computeDs(domain, digestType));
+        && dsRdata.equals(computeDs(domain, dnskeyRdata, digestType));
   }
 
   /** Returns {@code dnskeyRdata}, followed by {@code encryptedPrivateKey}. */

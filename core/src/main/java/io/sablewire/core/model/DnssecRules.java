@@ -3,6 +3,7 @@ package io.sablewire.core.model;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -24,6 +25,7 @@ public final class DnssecRules {
   private static final int NSEC3_SHA1 = 1;
   private static final int HASHED_OWNER_KEY_BYTES = 33;
   private static final int RRSIG_ORIGINAL_TTL_OFFSET = 4;
+  private static final int RRSIG_EXPIRATION_OFFSET = 8;
   private static final int RRSIG_SIGNER_OFFSET = 18;
   private static final int DS_ALGORITHM_OFFSET = 2;
   private static final int KEY_ALGORITHM_OFFSET = 3;
@@ -77,6 +79,15 @@ public final class DnssecRules {
 
   public static int readCoveredType(Bytes rrsig) {
     return ByteBuffer.wrap(rrsig.array()).getChar(0);
+  }
+
+  /**
+   * The field wraps around, so it means the time closest to {@code now} (RFC 4034 section 3.1.5).
+   */
+  public static Instant readExpiration(Bytes rrsig, Instant now) {
+    int remainingSeconds =
+        ByteBuffer.wrap(rrsig.array()).getInt(RRSIG_EXPIRATION_OFFSET) - (int) now.getEpochSecond();
+    return Instant.ofEpochSecond(now.getEpochSecond() + remainingSeconds);
   }
 
   /** A name's RRSIG records share one stored TTL. Gives each that of the RRset that it covers. */

@@ -27,9 +27,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -129,14 +133,15 @@ class PresignedZoneTest {
                 + "$TTL 60\n"
                 + formatDelegations(delegationCount, delegationCount + 10),
             flags + " -N increment");
-    importText(zone, second, true);
+    assertThat(importText(zone, second, true).get("warnings")).isEmpty();
     compareWithBind(second, delegationCount + 10);
     ByteArrayOutputStream export = new ByteArrayOutputStream();
     api.exportZoneFile(zone.id(), export);
     assertThat(export.toString(UTF_8)).contains("www." + name + ".\t120\tIN\tRRSIG\tA ");
     // The names before the only difference are assembled a second time.
-    JsonNode counts =
-        importText(zone, export.toString(UTF_8) + "ns2.sub 60 A 192.0.2.5\n", true).get("rrsets");
+    JsonNode reply = importText(zone, export.toString(UTF_8) + "ns2.sub 60 A 192.0.2.5\n", true);
+    assertThat(reply.get("warnings").toString()).contains("serial=8 is not newer");
+    JsonNode counts = reply.get("rrsets");
     assertThat(List.of("added", "changed", "removed"))
         .map(key -> counts.get(key).asInt())
         .containsExactly(1, 0, 0);
@@ -185,6 +190,39 @@ class PresignedZoneTest {
             .send("POST", zone.getPath() + "/rollback", "{'version':%d}".formatted(importVersion))
             .expectStatus(200));
     compareWithBind(signed, 1);
+  }
+
+  @Test
+  void showsItsDsAndTheExpirationOfItsSignatures() throws Exception {
+    TestZone zone = OPERATOR.createZone(name, "owner-of-" + name, "active");
+    Instant expiration = Instant.now().plus(Duration.ofDays(2)).truncatedTo(ChronoUnit.SECONDS);
+    String flags = "-e " + expiration.toString().replaceAll("[^0-9]", "");
+    JsonNode reply = importText(zone, signZone(RECORDS.formatted(7), flags), true);
+    assertThat(reply.at("/warnings/0/message").asText()).contains("expires at " + expiration);
+    JsonNode body = OPERATOR.get(zone.getPath() + "/dnssec").expectStatus(200);
+    assertThat(body.get("state").asText()).isEqualTo("presigned");
+    assertThat(body.get("due_at").asText()).isEqualTo(expiration.toString());
+    assertThat(body.get("ds")).hasSize(1);
+    assertThat(Files.readString(directory.resolve("dsset-" + name + ".")))
+        .containsIgnoringWhitespaces(body.at("/ds/0").asText().toUpperCase(Locale.ROOT));
+  }
+
+  /** A revert of over 10,000 RRsets copies the zone instead of editing it. */
+  @Test
+  void refusesALargeRevertFromOrToASignedVersion() throws Exception {
+    TestZone zone = OPERATOR.createZone(name, "owner-of-" + name, "active");
+    String unsigned = RECORDS.formatted(7) + formatDelegations(0, 5500);
+    long unsignedVersion = importText(zone, unsigned, true).get("version").asLong();
+    String signed = signZone(RECORDS.formatted(8), "");
+    long signedVersion = importText(zone, signed, true).get("version").asLong();
+    assertThatThrownBy(() -> api.revertZone(zone.id(), unsignedVersion, true))
+        .hasMessageContaining("is signed elsewhere");
+    assertThat(OPERATOR.getVersion(zone)).isEqualTo(signedVersion);
+
+    long lastVersion = importText(zone, unsigned, true).get("version").asLong();
+    assertThatThrownBy(() -> api.revertZone(zone.id(), signedVersion, true))
+        .hasMessageContaining("was signed elsewhere at that version");
+    assertThat(OPERATOR.getVersion(zone)).isEqualTo(lastVersion);
   }
 
   @Test
