@@ -1,7 +1,9 @@
 package io.sablewire.api.dnsupdate;
 
 import static io.sablewire.runtime.Counters.registerCounter;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.sablewire.api.http.BlockingExecutor;
@@ -16,7 +18,11 @@ import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.query.ZoneRow;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.xbill.DNS.DClass;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Header;
@@ -117,25 +123,43 @@ public final class NotifyHandler implements DnsHandler {
     }
     TSIGRecord signature = message.getTSIG();
     response.getHeader().setRcode(signature == null ? Rcode.REFUSED : Rcode.NOTAUTH);
-    // Several accounts may have a zone of this name.
+    // Several accounts may have a zone of this name. One's slow lookups must not delay the others.
+    Map<Long, CompletableFuture<Integer>> masksByZone = new HashMap<>();
     for (ZoneRow row : zones.listZonesOfDomains(List.of(DnsName.fromName(question.getName())))) {
       List<Primary> primaries = Primary.listPrimaries(row.zone().settings());
-      int primaryMask = 0;
-      for (int i = 0; i < primaries.size(); i++) {
-        TSIG key = signature == null ? null : primaries.get(i).decryptKey(cipher);
-        if (key != null && key.verify(message, wire, null) == Rcode.NOERROR) {
-          response.setTSIG(key, Rcode.NOERROR, signature);
-          primaryMask |= 1 << i;
-        } else if (signature == null && secondaries.hasAddress(primaries.get(i), source)) {
-          primaryMask |= 1 << i;
+      masksByZone.put(
+          row.zone().id(),
+          signature == null
+              ? secondaries.matchAddress(primaries, source)
+              : CompletableFuture.completedFuture(matchKey(primaries, message, wire, response)));
+    }
+    while (!masksByZone.isEmpty()) {
+      CompletableFuture.anyOf(masksByZone.values().toArray(CompletableFuture<?>[]::new)).join();
+      for (long zoneId : List.copyOf(Maps.filterValues(masksByZone, Future::isDone).keySet())) {
+        int primaryMask = requireNonNull(masksByZone.remove(zoneId)).join();
+        if (primaryMask != 0) {
+          secondaries.storeNotify(zoneId, primaryMask);
+          response.getHeader().setRcode(Rcode.NOERROR);
+          response.getHeader().setFlag(Flags.AA);
         }
-      }
-      if (primaryMask != 0) {
-        secondaries.storeNotify(row.zone().id(), primaryMask);
-        response.getHeader().setRcode(Rcode.NOERROR);
-        response.getHeader().setFlag(Flags.AA);
       }
     }
     return response;
+  }
+
+  /**
+   * Returns bit i if the key of primary i has signed {@code message}. That key signs {@code
+   * response}.
+   */
+  private int matchKey(List<Primary> primaries, Message message, byte[] wire, Message response) {
+    int primaryMask = 0;
+    for (int i = 0; i < primaries.size(); i++) {
+      TSIG key = primaries.get(i).decryptKey(cipher);
+      if (key != null && key.verify(message, wire, null) == Rcode.NOERROR) {
+        response.setTSIG(key, Rcode.NOERROR, message.getTSIG());
+        primaryMask |= 1 << i;
+      }
+    }
+    return primaryMask;
   }
 }

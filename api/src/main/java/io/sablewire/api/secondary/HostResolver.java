@@ -10,13 +10,12 @@ import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
 /** Resolves the hosts of primaries to the addresses that the policy allows. Thread-safe. */
 final class HostResolver {
@@ -36,31 +35,44 @@ final class HostResolver {
           new SynchronousQueue<>(),
           Thread.ofPlatform().name("primary-resolver").daemon().factory());
 
-  private final AsyncLoadingCache<String, List<InetAddress>> addressesByHost =
-      Caffeine.newBuilder()
-          .maximumSize(10_000)
-          .expireAfterWrite(CACHE_TIME)
-          .buildAsync(
-              (String host, Executor _) ->
-                  CompletableFuture.supplyAsync(() -> lookUpHost(host), threads));
+  private final AsyncLoadingCache<String, List<InetAddress>> addressesByHost;
 
   HostResolver(AddressPolicy policy) {
-    this.policy = policy;
+    this(policy, HostResolver::lookUpHost);
   }
 
-  /** Returns at least one address, or throws {@link UnreachableException}. */
-  List<InetAddress> resolveHost(String host) throws InterruptedException {
-    List<InetAddress> addresses;
+  HostResolver(AddressPolicy policy, Function<String, List<InetAddress>> lookup) {
+    this.policy = policy;
+    addressesByHost =
+        Caffeine.newBuilder()
+            .maximumSize(10_000)
+            .expireAfterWrite(CACHE_TIME)
+            .buildAsync(
+                (String host, Executor _) ->
+                    CompletableFuture.supplyAsync(() -> lookup.apply(host), threads));
+  }
+
+  /** Does not block. The result arrives within {@link #TIMEOUT}, and is empty after a failure. */
+  CompletableFuture<List<InetAddress>> startLookup(String host) {
+    CompletableFuture<List<InetAddress>> addresses;
     try {
       addresses =
           InetAddresses.isInetAddress(host)
-              ? List.of(InetAddresses.forString(host))
-              : addressesByHost.get(host).get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException | RejectedExecutionException _) {
-      addresses = List.of();
+              ? CompletableFuture.completedFuture(List.of(InetAddresses.forString(host)))
+              : addressesByHost.get(host);
+    } catch (RejectedExecutionException e) {
+      addresses = CompletableFuture.failedFuture(e);
     }
+    return addresses
+        .exceptionally(_ -> List.of())
+        .thenApply(all -> all.stream().filter(policy::allowsAddress).toList())
+        .completeOnTimeout(List.of(), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns at least one address, or throws {@link UnreachableException}. */
+  List<InetAddress> resolveHost(String host) {
     // One message for both causes, so that a customer cannot probe the names of a private network.
-    List<InetAddress> allowed = addresses.stream().filter(policy::allowsAddress).toList();
+    List<InetAddress> allowed = startLookup(host).join();
     if (allowed.isEmpty()) {
       throw new UnreachableException(
           "The host does not resolve to an address that is public or in --allowed-networks");

@@ -139,7 +139,10 @@ final class PrimaryClient {
       try {
         return runTransfer(request, Type.IXFR, framing);
       } catch (TransferException | InvalidInputException | CompletionException e) {
-        if (framing.getKind() == TransferFraming.Kind.FULL || !allowsFallback(e)) {
+        // A lone SOA record refuses an IXFR over UDP (RFC 1995 section 2). Over TCP, it ends in a
+        // timeout.
+        boolean isLoneSoa = framing.getRecordCount() == 1;
+        if (framing.getKind() == TransferFraming.Kind.FULL || !(isLoneSoa || allowsFallback(e))) {
           throw e;
         }
         transferCounter.labelValues("fallback").inc();

@@ -2,6 +2,8 @@ package io.sablewire.api.secondary;
 
 import static io.sablewire.runtime.Counters.registerCounter;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
@@ -34,6 +36,7 @@ final class RefreshScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(RefreshScheduler.class);
   private static final int MAX_ACCOUNT_RUNNING_COUNT = 32;
   private static final int MAX_CLAIM_COUNT = 256;
+  private static final int MAX_REQUESTED_REFRESHES_PER_SECOND = 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration RENEWAL_INTERVAL = RefreshQueue.LEASE_TIME.dividedBy(4);
 
@@ -43,6 +46,12 @@ final class RefreshScheduler {
   private final RateLimiter logLimiter = RateLimiter.create(1);
   private final Map<Integer, Semaphore> wakeUpsByShard = new ConcurrentHashMap<>();
   private final Multiset<String> runningAccounts = HashMultiset.create(); // Guarded by this.
+
+  /** Anybody can forge the source address of a NOTIFY, and each refresh connects to a primary. */
+  private final LoadingCache<Long, RateLimiter> limitersByZone =
+      Caffeine.newBuilder()
+          .maximumSize(10_000)
+          .build(_ -> RateLimiter.create(MAX_REQUESTED_REFRESHES_PER_SECOND));
 
   RefreshScheduler(RefreshQueue queue, ZoneRefresh.Services services, PrometheusRegistry metrics) {
     this.queue = queue;
@@ -142,8 +151,15 @@ final class RefreshScheduler {
   private void runRefresh(Shard shard, Claim claim, Set<Lease> leases) {
     boolean isDueAgain = false;
     try {
+      if (claim.notifiedMask() != 0) {
+        limitersByZone.get(claim.lease().zoneId()).acquire();
+      }
       Outcome outcome =
-          ZoneRefresh.runRefresh(services, claim, () -> !leases.contains(claim.lease()));
+          ZoneRefresh.runRefresh(
+              services,
+              claim,
+              () -> !leases.contains(claim.lease()),
+              () -> queue.renewLeases(shard, List.of(claim.lease())).isEmpty());
       resultCounter.labelValues(outcome.error() == null ? "ok" : "failed").inc();
       isDueAgain = queue.storeOutcome(shard, claim.lease(), outcome);
     } catch (SQLException | RuntimeException e) {

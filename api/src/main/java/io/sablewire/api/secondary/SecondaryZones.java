@@ -1,6 +1,5 @@
 package io.sablewire.api.secondary;
 
-import io.sablewire.api.secondary.TransferException.UnreachableException;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.api.zonefile.TransferImporter;
 import io.sablewire.core.model.SecondarySettings;
@@ -16,6 +15,7 @@ import java.net.InetAddress;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Keeps secondary zones current, and takes the requests to refresh them. Thread-safe. */
 public final class SecondaryZones {
@@ -67,13 +67,19 @@ public final class SecondaryZones {
     scheduler.wakeUpShard(database.getShard(zoneId));
   }
 
-  /** May block while the host of {@code primary} is resolved. */
-  public boolean hasAddress(Primary primary, InetAddress address) throws InterruptedException {
-    try {
-      return resolver.resolveHost(primary.address().getHost()).contains(address);
-    } catch (UnreachableException _) {
-      return false;
+  /**
+   * Resolves all {@code primaries} at once. The result has bit i if primary i has {@code address}.
+   */
+  public CompletableFuture<Integer> matchAddress(List<Primary> primaries, InetAddress address) {
+    CompletableFuture<Integer> result = CompletableFuture.completedFuture(0);
+    for (int i = 0; i < primaries.size(); i++) {
+      int bit = 1 << i;
+      result =
+          result.thenCombine(
+              resolver.startLookup(primaries.get(i).address().getHost()),
+              (mask, addresses) -> addresses.contains(address) ? mask | bit : mask);
     }
+    return result;
   }
 
   /** Returns the status of each secondary zone among {@code zones}, by id. */

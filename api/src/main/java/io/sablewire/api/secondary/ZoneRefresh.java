@@ -1,5 +1,7 @@
 package io.sablewire.api.secondary;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -25,6 +27,7 @@ import io.sablewire.zonedb.transfer.RefreshQueue.Claim;
 import io.sablewire.zonedb.transfer.RefreshQueue.Outcome;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -41,36 +44,52 @@ final class ZoneRefresh {
   private static final Duration MIN_DELAY = Duration.ofSeconds(1);
   private static final Duration MAX_DELAY = Duration.ofDays(1);
 
+  /** The time that a refresh gets although the zone's expire time ends sooner. */
+  private static final Duration MIN_RUN_TIME = Duration.ofSeconds(5);
+
+  /** Asks the database whether the refresh still has its lease. */
+  interface LeaseCheck {
+    boolean holdsLease() throws SQLException;
+  }
+
   /** What all refreshes of a node share. */
   record Services(
       ZoneQueries zones, ZoneWriter writer, PrimaryClient client, AccountChecks accounts) {}
 
   private final Services services;
   private final Claim claim;
-  private final BooleanSupplier isCancelled;
+  private final BooleanSupplier isLeaseLost;
   private final Stopwatch stopwatch = Stopwatch.createStarted();
   private final List<String> errors = new ArrayList<>();
   private ZoneRow row;
   private boolean needsAxfr;
   private boolean isConfirmed;
 
+  /** The run time at which the refresh is cancelled to expire the zone. Other threads read it. */
+  private volatile Duration timeout = ChronoUnit.FOREVER.getDuration();
+
   /** The serial of a primary whose transfer has failed. */
   private @Nullable Long missedSerial;
 
-  private ZoneRefresh(Services services, Claim claim, BooleanSupplier isCancelled)
+  private ZoneRefresh(Services services, Claim claim, BooleanSupplier isLeaseLost)
       throws SQLException {
     this.services = services;
     this.claim = claim;
-    this.isCancelled = isCancelled;
+    this.isLeaseLost = isLeaseLost;
     row = readZone(services, claim);
     needsAxfr = claim.needsAxfr();
+    Duration remaining = getTimeToExpiry();
+    if (remaining != null && !SecondarySettings.isExpired(row.zone().settings())) {
+      timeout = Comparators.max(stopwatch.elapsed().plus(remaining), MIN_RUN_TIME);
+    }
   }
 
-  static Outcome runRefresh(Services services, Claim claim, BooleanSupplier isCancelled)
+  static Outcome runRefresh(
+      Services services, Claim claim, BooleanSupplier isLeaseLost, LeaseCheck lease)
       throws SQLException {
-    ZoneRefresh refresh = new ZoneRefresh(services, claim, isCancelled);
+    ZoneRefresh refresh = new ZoneRefresh(services, claim, isLeaseLost);
     refresh.askPrimaries();
-    refresh.updateExpiry();
+    refresh.updateExpiry(lease);
     return refresh.createOutcome();
   }
 
@@ -95,7 +114,7 @@ final class ZoneRefresh {
     }
     List<Primary> primaries = Primary.listPrimaries(row.zone().settings());
     for (boolean hasNotified : List.of(true, false)) {
-      for (int i = 0; i < primaries.size() && !isCancelled.getAsBoolean(); i++) {
+      for (int i = 0; i < primaries.size() && !isCancelled(); i++) {
         if (hasNotified == ((claim.notifiedMask() >> i & 1) != 0)) {
           askPrimary(primaries.get(i), account);
         }
@@ -104,6 +123,13 @@ final class ZoneRefresh {
         return;
       }
     }
+    if (isCancelled()) {
+      errors.add("The SOA's expire time has ended");
+    }
+  }
+
+  private boolean isCancelled() {
+    return isLeaseLost.getAsBoolean() || stopwatch.elapsed().compareTo(timeout) > 0;
   }
 
   private boolean isCurrent() {
@@ -123,7 +149,8 @@ final class ZoneRefresh {
             InetAddresses.isInetAddress(host) ? InetAddresses.forString(host) : null,
             Actor.Interface.TRANSFER);
     PrimaryClient.Request request =
-        new PrimaryClient.Request(zone, createTarget(account.withActor(actor)), primary);
+        new PrimaryClient.Request(
+            zone, createTarget(account.withActor(actor), this::isCancelled), primary);
     boolean isForced = needsAxfr || !SecondarySettings.isTransferred(zone.settings());
     long serial = zone.serial();
     try {
@@ -137,6 +164,7 @@ final class ZoneRefresh {
       }
       if (serial == row.zone().serial()) {
         isConfirmed = true;
+        timeout = ChronoUnit.FOREVER.getDuration();
       } else {
         throw new TransferException(
             "The primary has serial=%d, which is not newer than serial=%d; to accept it, request a full transfer"
@@ -155,12 +183,12 @@ final class ZoneRefresh {
     }
   }
 
-  private ZoneTarget createTarget(CredentialCheck credential) {
+  private ZoneTarget createTarget(CredentialCheck credential, BooleanSupplier isAbandoned) {
     return new ZoneTarget(
         row.zone().id(),
         row.account(),
         row.zoneVersion(),
-        isCancelled,
+        isAbandoned,
         new RetryGuard(null, RetryGuard.NO_DEADLINE, null, credential));
   }
 
@@ -178,10 +206,9 @@ final class ZoneRefresh {
     if (!SecondarySettings.isTransferred(row.zone().settings())) {
       return null;
     }
-    Duration remaining = claim.timeToExpiry();
-    return isConfirmed || remaining == null
+    return isConfirmed
         ? getExpiryTime()
-        : remaining.minus(stopwatch.elapsed());
+        : requireNonNullElse(claim.timeToExpiry(), getExpiryTime()).minus(stopwatch.elapsed());
   }
 
   private Duration getExpiryTime() {
@@ -193,10 +220,12 @@ final class ZoneRefresh {
         row.zone().settings().getValue(setting, Setting.Input.APEX).intValue());
   }
 
-  private void updateExpiry() {
+  private void updateExpiry(LeaseCheck lease) throws SQLException {
     Duration remaining = getTimeToExpiry();
     boolean wasExpired = SecondarySettings.isExpired(row.zone().settings());
-    if (wasExpired ? isConfirmed : remaining != null && !remaining.isPositive()) {
+    boolean hasEnded = remaining != null && !remaining.isPositive();
+    // The next holder of a lost lease may have confirmed the serial, which changes no version.
+    if (wasExpired ? isConfirmed : hasEnded && lease.holdsLease()) {
       ObjectNode patch =
           JsonNodeFactory.instance
               .objectNode()
@@ -206,7 +235,7 @@ final class ZoneRefresh {
           .writer()
           .submit(
               new WriteRequest.UpdateZone(
-                  createTarget(CredentialCheck.NONE.withActor(actor)), null, patch))
+                  createTarget(CredentialCheck.NONE.withActor(actor), isLeaseLost), null, patch))
           .join();
     }
   }
@@ -228,7 +257,8 @@ final class ZoneRefresh {
             .dividedBy(1000);
     Duration remaining = getTimeToExpiry();
     if (remaining != null && remaining.isPositive()) {
-      delay = Comparators.min(delay, remaining);
+      // An SOA's refresh time may exceed its expire time.
+      delay = Comparators.min(delay, isCurrent() ? remaining.dividedBy(2) : remaining);
     }
     return new Outcome(
         isConfirmed,

@@ -2,12 +2,14 @@ package io.sablewire.api.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.collect.Lists;
 import io.sablewire.api.limits.QuotaCheck;
 import io.sablewire.api.write.WriteRequest.CreateZone;
 import io.sablewire.api.write.WriteRequest.RestoreZone;
 import io.sablewire.core.model.Change;
 import io.sablewire.core.model.Change.Kind;
+import io.sablewire.core.model.SecondarySettings;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.zonedb.write.LockRequest;
@@ -82,7 +84,16 @@ final class RestoreZoneOperation extends WriteOperation<RestoreZone> {
     rows.attachRollbackPoint(point);
     rows.moveRecordIds(zone.id(), creation.zone().id());
     List<Change> precedingChanges = Lists.newArrayList(creation.change());
-    WriteResult result = RollbackTarget.createResult(rows, requireNonNull(creation.row()), point);
+    ZoneRow created = requireNonNull(creation.row());
+    // A deletion's point has the records of the last transfer, whose serial and expiry still apply.
+    WriteResult result =
+        request.version() == deleted.version() && SecondarySettings.isTransferred(zone.settings())
+            ? results.updateZone(
+                created.withGeneration(point.generation(), point.rrsetCount()),
+                Kind.IMPORT,
+                created.zone().status(),
+                JsonNodeFactory.instance.objectNode())
+            : RollbackTarget.createResult(rows, created, point);
     storeResult(rows, result, request.version());
     if (becomesOwner) {
       precedingChanges.add(result.change());

@@ -19,9 +19,11 @@ import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.transfer.RefreshQueue;
 import io.sablewire.zonedb.transfer.RefreshQueue.Claim;
 import io.sablewire.zonedb.transfer.RefreshQueue.Outcome;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,47 @@ class SecondaryStorageTest {
   }
 
   @Test
+  void refreshesAZoneAgainThatAStaleLeaseHolderHasExpired() throws Exception {
+    queue.storeOutcome(shard, claimZone().lease(), SUCCESS);
+    patchSettings("{\"transfer_expired\": true}");
+    claimZone();
+  }
+
+  /** A renewal skips a locked row, so a flood that locked it would end the lease. */
+  @Test
+  void doesNotLockTheRowForANotifyThatIsAlreadyStored() throws Exception {
+    claimZone();
+    queue.requestRefresh(zone.id(), 1, false);
+    String readRowVersion = "SELECT xmin::text || '/' || xmax::text FROM zone_refreshes";
+    List<String> rowVersion = fixture.queryTexts(zone, readRowVersion);
+    queue.requestRefresh(zone.id(), 1, false);
+    assertThat(fixture.queryTexts(zone, readRowVersion)).isEqualTo(rowVersion);
+  }
+
+  @Test
+  void asksAllPrimariesAfterTheRefreshTimeAlthoughOneKeepsNotifying() throws Exception {
+    queue.storeOutcome(
+        shard, claimZone().lease(), new Outcome(true, null, Duration.ofDays(1), Duration.ZERO));
+    for (int expectedMask : List.of(0, 1)) {
+      queue.requestRefresh(zone.id(), 1, false);
+      Claim claim = claimZone();
+      assertThat(claim.notifiedMask()).isEqualTo(expectedMask);
+      queue.storeOutcome(shard, claim.lease(), SUCCESS);
+    }
+  }
+
+  @Test
+  void resumesADeferredZoneWhenARefreshOfItsAccountEnds() throws Exception {
+    Claim running = claimZone();
+    zone = fixture.createZone("deferred.test");
+    patchSettings("{\"transfer_primaries\": [{\"address\": \"primary.invalid:53\"}]}");
+    fixture.queryTexts(zone, "UPDATE zone_refreshes SET deferral_count = 14 RETURNING 1");
+    queue.deferClaims(shard, List.of(claimZone().lease()));
+    assertThat(queue.storeOutcome(shard, running.lease(), SUCCESS)).isTrue();
+    assertThat(claimZone().lease().zoneId()).isEqualTo(zone.id());
+  }
+
+  @Test
   void queuesExactlyTheSecondaryZones() throws Exception {
     fixture.createZone("primary.test");
     claimZone();
@@ -118,6 +161,16 @@ class SecondaryStorageTest {
       assertThat(new HostResolver(new AddressPolicy(List.of("127.0.0.0/8"))).resolveHost(host))
           .isNotEmpty();
     }
+  }
+
+  @Test
+  void startsALookupWithoutBlockingAndEndsItAtTheTimeout() {
+    CompletableFuture<List<InetAddress>> answer = new CompletableFuture<>();
+    HostResolver resolver =
+        new HostResolver(new AddressPolicy(List.of("127.0.0.0/8")), _ -> answer.join());
+    assertThat(resolver.startLookup("slow.invalid").join()).isEmpty();
+    answer.complete(List.of(InetAddress.getLoopbackAddress()));
+    assertThat(resolver.resolveHost("slow.invalid")).hasSize(1);
   }
 
   private Claim claimZone() throws Exception {

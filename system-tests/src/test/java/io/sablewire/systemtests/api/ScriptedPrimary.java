@@ -26,6 +26,9 @@ final class ScriptedPrimary implements AutoCloseable {
   /** As a message of a response, makes the server wait for {@link #resumeResponses}. */
   static final String PAUSE = "PAUSE";
 
+  /** As a message of a response, starts an endless series of records at about 100 kB/s. */
+  static final String TRICKLE = "TRICKLE";
+
   /** As a message of a response, stands for an answer whose owner is a pointer to itself. */
   static final String POINTER_LOOP = "POINTER_LOOP";
 
@@ -105,15 +108,23 @@ final class ScriptedPrimary implements AutoCloseable {
         if (text.equals(PAUSE)) {
           pausedCount.incrementAndGet();
           resumed.await();
+        } else if (text.equals(TRICKLE)) {
+          while (!listener.isClosed()) {
+            sendMessage(output, encodeResponse(query, "$GENERATE 1-500 host-$ 60 A 192.0.2.1"));
+            Thread.sleep(100);
+          }
         } else {
-          byte[] wire = encodeResponse(query, text);
-          output.writeShort(wire.length);
-          output.write(wire);
+          sendMessage(output, encodeResponse(query, text));
         }
       }
     } catch (IOException | InterruptedException _) {
       // The client has closed the connection.
     }
+  }
+
+  private static void sendMessage(DataOutputStream output, byte[] wire) throws IOException {
+    output.writeShort(wire.length);
+    output.write(wire);
   }
 
   private static byte[] encodeResponse(Message query, String text) throws IOException {

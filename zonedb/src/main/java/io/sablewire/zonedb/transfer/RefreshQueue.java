@@ -49,11 +49,11 @@ public final class RefreshQueue {
   private static final String CLAIM_DUE =
       """
       WITH due AS (
-        SELECT zone_id AS id, notified_mask AS claimed_mask,
+        SELECT zone_id AS id, CASE WHEN poll_at <= now() THEN 0 ELSE notified_mask END AS claimed_mask,
           (zone_id & 255)::int = ANY ((SELECT get_owned_partitions())::int[]) AS is_owned
         FROM zone_refreshes WHERE due_at <= now() ORDER BY due_at LIMIT ? FOR UPDATE SKIP LOCKED)
       UPDATE zone_refreshes SET due_at = now() + ? * interval '1 millisecond', notified_mask = 0,
-        lease_id = CASE WHEN is_owned THEN ? ELSE 0 END
+        lease_id = CASE WHEN is_owned THEN ? ELSE 0 END, poll_at = CASE WHEN claimed_mask > 0 THEN poll_at END
       FROM due WHERE zone_id = id
       RETURNING zone_id, account, is_owned, claimed_mask, needs_axfr, failure_count,
         (extract(epoch FROM expires_at - now()) * 1000)::bigint AS remaining_millis
@@ -85,27 +85,40 @@ public final class RefreshQueue {
           WHERE zone_id = ANY (ARRAY(TABLE locked))
           """;
 
+  /** Resumes two deferred zones of the account, so that its number of refreshes can grow again. */
   private static final String STORE_OUTCOME =
       """
-      UPDATE zone_refreshes SET lease_id = 0, deferral_count = 0, last_error = nullif(error, ''),
+      WITH stored AS (UPDATE zone_refreshes SET lease_id = 0, deferral_count = 0, last_error = nullif(error, ''),
         failure_count = CASE WHEN error = '' THEN 0 ELSE failure_count + 1 END,
         needs_axfr = needs_axfr AND error <> '',
         last_success_at = CASE WHEN is_confirmed THEN now() ELSE last_success_at END,
         expires_at = CASE WHEN is_confirmed OR expires_at IS NULL
           THEN now() + nullif(expiry_millis, 0) * interval '1 millisecond' ELSE expires_at END,
+        poll_at = least(poll_at, now() + delay_millis * interval '1 millisecond'),
         due_at = CASE WHEN notified_mask <> 0 THEN %s ELSE now() + delay_millis * interval '1 millisecond' END
       FROM (SELECT ?::text, ?::boolean, ?::bigint, ?::bigint) AS given(error, is_confirmed, expiry_millis, delay_millis)
-      WHERE zone_id = ? AND lease_id = ? RETURNING notified_mask <> 0
+      WHERE zone_id = ? AND lease_id = ? RETURNING account, notified_mask),
+      resumed AS (
+        UPDATE zone_refreshes SET due_at = now() WHERE zone_id = ANY (ARRAY(
+          SELECT zone_id FROM zone_refreshes
+          WHERE account = (SELECT account FROM stored) AND deferral_count > 0 AND lease_id = 0 AND due_at > now()
+          ORDER BY due_at DESC LIMIT 2 FOR UPDATE SKIP LOCKED))
+        RETURNING 1)
+      SELECT notified_mask <> 0 OR EXISTS (TABLE resumed) FROM stored
       """
           .formatted(URGENT_TIME);
 
-  /** A running refresh keeps its lease and is followed by another, unless an AXFR replaces it. */
+  /**
+   * A running refresh keeps its lease and is followed by another, unless an AXFR replaces it. A
+   * repeated request does not lock the row, because renewals skip locked rows.
+   */
   private static final String REQUEST_REFRESH =
       """
       UPDATE zone_refreshes SET notified_mask = notified_mask | mask, needs_axfr = needs_axfr OR is_full,
         lease_id = CASE WHEN is_full THEN 0 ELSE lease_id END,
         due_at = CASE WHEN lease_id = 0 OR is_full THEN least(due_at, %s) ELSE due_at END
-      FROM (SELECT ?::int, ?::boolean) AS given(mask, is_full) WHERE zone_id = ?
+      FROM (SELECT ?::int, ?::boolean) AS given(mask, is_full)
+      WHERE zone_id = ? AND (is_full OR notified_mask & mask <> mask)
       """
           .formatted(URGENT_TIME);
 
@@ -116,7 +129,8 @@ public final class RefreshQueue {
    * A due zone.
    *
    * @param isOwned false if the zone is another shard's, and must be skipped
-   * @param notifiedMask has bit i if primary i has sent a NOTIFY since the last claim
+   * @param notifiedMask has bit i if primary i has sent a NOTIFY since the last claim; 0 if the
+   *     refresh time has ended
    * @param timeToExpiry null if the expiry timer has not started
    */
   public record Claim(
@@ -184,7 +198,8 @@ public final class RefreshQueue {
   }
 
   /**
-   * Releases {@code leases} for a time that doubles with each deferral, from 50 ms to 14 minutes.
+   * Releases {@code leases} for a time that doubles with each deferral, from 50 ms to 14 minutes,
+   * or until a refresh of their account ends.
    */
   public void deferClaims(Shard shard, List<Lease> leases) throws SQLException {
     queryRows(
@@ -195,7 +210,7 @@ public final class RefreshQueue {
         Pipeline.toLongs(leases, Lease::id));
   }
 
-  /** Ends {@code lease} unless it is lost. Returns whether a NOTIFY has made the zone due again. */
+  /** Ends {@code lease} unless it is lost. Returns whether that has made a zone due. */
   public boolean storeOutcome(Shard shard, Lease lease, Outcome outcome) throws SQLException {
     return queryRows(
             shard,

@@ -32,6 +32,7 @@ import io.sablewire.zonedb.outbox.TransactionSet;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.snapshot.PostgresSnapshot;
 import io.sablewire.zonedb.snapshot.SnapshotSource;
+import io.sablewire.zonedb.transfer.RefreshQueue;
 import io.sablewire.zonedb.write.RequestId;
 import io.sablewire.zonedb.write.StalledSessions;
 import java.sql.Connection;
@@ -480,6 +481,40 @@ class PartitionMoverTest {
     try (Connection product = node.getShards().getFirst().getPrimaryConnection()) {
       assertThatThrownBy(() -> updateSettings(product)).matches(SqlErrors::isPartitionMoved);
     }
+  }
+
+  @Test
+  void refreshesAMovedSecondaryZoneOnlyOnItsNewShard() throws Exception {
+    RefreshQueue queue = moveSecondaryZone();
+    assertThat(queue.claimDue(operator.getShards().getFirst(), 10))
+        .noneMatch(RefreshQueue.Claim::isOwned);
+    assertThat(queue.claimDue(operator.getShards().getLast(), 10))
+        .singleElement()
+        .matches(RefreshQueue.Claim::isOwned);
+  }
+
+  @Test
+  @KnownBug("secondary-zones")
+  void keepsTheExpiryTimerOfAMovedSecondaryZone() throws Exception {
+    assertThat(
+            moveSecondaryZone()
+                .claimDue(operator.getShards().getLast(), 10)
+                .getFirst()
+                .timeToExpiry())
+        .isNotNull();
+  }
+
+  private RefreshQueue moveSecondaryZone() throws Exception {
+    openShards(createUrl(), createUrl());
+    insertZone(node.getShard(0), getZoneId(0));
+    executeSql(
+        node.getShard(0),
+        """
+        UPDATE zones SET settings = '{"transfer_primaries": [{"address": "primary.invalid:53"}]}';
+        UPDATE zone_refreshes SET expires_at = now() + interval '1 hour'""");
+    createMover().movePartitions(List.of(0), 1);
+    operator.loadPartitionMap();
+    return new RefreshQueue(operator);
   }
 
   /** Moves a zone to shard 1. Returns the URLs of both shards' copies from before that move. */
