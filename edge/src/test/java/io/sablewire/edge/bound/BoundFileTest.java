@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.common.net.HostAndPort;
+import io.sablewire.core.KnownBug;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.store.proto.StoreRpc.AppliedPosition;
 import java.io.IOException;
@@ -49,6 +50,20 @@ final class BoundFileTest {
 
     assertThat(BoundFile.open(path, directory).getState()).isNull();
     assertThat(BoundFile.open(path, directory).getState()).as("the next start").isNull();
+  }
+
+  @Test
+  @KnownBug("stale-bound")
+  void returnsNoBoundBelowARunOnAnotherMachine(@TempDir Path directory) throws IOException {
+    Path otherMachinePath = Path.of(path + "-other");
+    BoundFile.open(path, directory).writeState(createState(7));
+    try {
+      BoundFile.open(otherMachinePath, directory).writeState(createState(8));
+    } finally {
+      Files.delete(otherMachinePath);
+    }
+
+    assertThat(BoundFile.open(path, directory).getState()).isIn(null, createState(8));
   }
 
   @Test
