@@ -53,17 +53,24 @@ public final class RecordCounter {
       FROM zones WHERE id BETWEEN ? AND ? ORDER BY id LIMIT ?
       """;
 
-  /** Skips the rows that a writer has locked. Zones that remain uncounted get a new range. */
+  /**
+   * Skips the rows that a writer has locked. Zones that remain uncounted get a new range. It leaves
+   * the planner no join order to choose, since one that scans zones holds the row locks for
+   * minutes.
+   */
   private static final String CORRECT_COUNTS =
       """
-      WITH counted AS (
-        SELECT * FROM unnest(?::bigint[], ?::bigint[], ?::bigint[], ?::bigint[])
-          AS counted(id, generation, recount_token, correction)),
+      WITH batch AS (SELECT ?::bigint[] AS ids, ?::bigint[] AS corrections),
+      counted AS (
+        SELECT * FROM unnest((SELECT ids FROM batch), ?::bigint[], ?::bigint[])
+          AS counted(id, generation, recount_token)),
       corrected AS (
-        UPDATE zones SET record_count = record_count + correction, recount_token = 0
-        FROM (SELECT id, correction FROM counted JOIN zones USING (id, generation, recount_token)
-          FOR NO KEY UPDATE OF zones SKIP LOCKED) AS locked
-        WHERE zones.id = locked.id RETURNING zones.id)
+        UPDATE zones SET recount_token = 0, record_count = record_count
+          + (SELECT corrections[array_position(ids, zones.id)] FROM batch)
+        WHERE id = ANY (ARRAY(SELECT id FROM counted, LATERAL (
+          SELECT FROM zones WHERE id = counted.id AND generation = counted.generation
+            AND recount_token = counted.recount_token FOR NO KEY UPDATE SKIP LOCKED) AS locked))
+        RETURNING id)
       INSERT INTO uncounted_ranges (first_zone_id, last_zone_id)
       SELECT id, id FROM (SELECT id FROM counted EXCEPT TABLE corrected) AS skipped
       WHERE (SELECT recount_token <> 0 FROM zones WHERE id = skipped.id)
@@ -193,13 +200,13 @@ public final class RecordCounter {
           .addCommand(
               CORRECT_COUNTS,
               Pipeline.toLongs(zones, ZoneCount::zoneId),
-              Pipeline.toLongs(zones, ZoneCount::generation),
-              Pipeline.toLongs(zones, ZoneCount::recountToken),
               Pipeline.toLongs(
                   zones,
                   zone ->
                       batch.countsByGeneration().getOrDefault(zone.generation(), 0L)
-                          - zone.recordCount()))
+                          - zone.recordCount()),
+              Pipeline.toLongs(zones, ZoneCount::generation),
+              Pipeline.toLongs(zones, ZoneCount::recountToken))
           .execute(connection);
     }
   }

@@ -79,6 +79,17 @@ class RecordCounterTest {
     assertThat(countAll()).isEqualTo(new Usage(2500, 5000));
   }
 
+  /** A vacuum before the first zone, after the warm-up's rollbacks, leaves such statistics. */
+  @Test
+  void countsZonesOfATableThatThePlannerTakesForEmpty() throws Exception {
+    executeSql(
+        """
+        ALTER TABLE zones SET (autovacuum_enabled = false);
+        UPDATE pg_class SET reltuples = 0, relpages = 1 WHERE oid = 'zones'::regclass
+        """);
+    assertThat(countAll()).isEqualTo(new Usage(2500, 5000));
+  }
+
   @Test
   void foldsDeltaThatCommitsAfterALaterOne() throws Exception {
     countAll();
