@@ -27,7 +27,7 @@ or lists none. The sender then executes it, with its own check of the disconnect
 Reading every change above the watermark in each transaction would cost the queue's length each time, and so most under overload. The owner instead indexes its own changes in memory as it executes them,
 and reads only the gaps between their transaction ids, in the round trip of its locks. Those are empty while it is the only writer.
 
-Whatever is unknown causes a refusal: a watermark older than the index, over 4,096 changes of other nodes, another shard's watermark, or one that is not below the transaction's own id.
+Whatever is unknown causes a refusal: a watermark older than the index, over 4,096 changes of other nodes that are not yet indexed, another shard's watermark, or one that is not below the transaction's own id.
 
 ## A wrong first version
 

@@ -61,7 +61,7 @@ final class OvertakeDetector {
       }
     }
     if (minWatermarkId < Long.MAX_VALUE) {
-      // Newest first, so that even a truncated read advances the watermark.
+      // Newest first, so that a truncated read serves the recent watermarks.
       for (Range<Long> gap :
           indexedIds
               .complement()
@@ -98,16 +98,15 @@ final class OvertakeDetector {
       RecentChanges recent = rows.getRecentChanges();
       // Ids repeat after a shard has lost commits.
       boolean hasReusedId = transactionId != 0 && transactionId <= earlierCommittedId;
-      if (hasReusedId || recent.isTruncated()) {
-        minWatermarkId = Long.MAX_VALUE;
-      }
+      long lastIncompleteId = recent.getLastIncompleteId();
+      minWatermarkId = hasReusedId ? Long.MAX_VALUE : Math.max(minWatermarkId, lastIncompleteId);
       synchronized (OvertakeDetector.this) {
         if (hasReusedId) {
           clearIndex();
         }
         for (RecentChanges.Entry entry : recent.getEntries()) {
           lastCommittedId = Math.max(lastCommittedId, entry.transactionId());
-          if (!recent.isTruncated()) {
+          if (entry.transactionId() > lastIncompleteId) {
             indexChange(entry.change(), entry.transactionId());
             markIndexed(entry.transactionId());
           }

@@ -100,6 +100,17 @@ class OvertakeDetectorTest {
   }
 
   @Test
+  void continuesATruncatedReadInTheNextTransaction() throws Exception {
+    other.execute(createEdit(zone, "www", 2));
+    saveEdits(other, RecentChanges.MAX_ROW_COUNT, 1);
+
+    assertOvertaken(createForwardedEdit("mail"));
+
+    assertThat(owner.execute(createForwardedEdit("mail")).getVersion()).isEqualTo(3);
+    assertOvertaken(createForwardedEdit("www"));
+  }
+
+  @Test
   void refusesAWriteWhoseLaterChangeTheIndexHasForgotten() throws Exception {
     owner.execute(createEdit(zone, "www", 2));
     int nameCount = RecentChanges.MAX_NAME_COUNT;

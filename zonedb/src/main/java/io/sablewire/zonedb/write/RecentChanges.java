@@ -17,12 +17,13 @@ public final class RecentChanges {
 
   private static final String READ_CHANGES =
       """
-      SELECT found.* FROM unnest(?::text[]::xid8[], ?::text[]::xid8[]) AS query(first_id, last_id),
+      SELECT found.*
+      FROM unnest(?::text[]::xid8[], ?::text[]::xid8[]) WITH ORDINALITY AS query(first_id, last_id, ordinal),
         LATERAL (SELECT transaction_id::text::bigint AS id, domain, version, history_token,
             previous_token, zone_id, kind, name_keys[:%1$d] AS name_keys, types, setting_names, zone_status
           FROM changes WHERE transaction_id BETWEEN query.first_id AND query.last_id
           ORDER BY transaction_id DESC LIMIT %2$d) AS found
-      LIMIT %2$d
+      ORDER BY query.ordinal, found.id DESC LIMIT %2$d
       """
           .formatted(MAX_NAME_COUNT + 1, MAX_ROW_COUNT);
 
@@ -34,6 +35,7 @@ public final class RecentChanges {
 
   private final List<Entry> entries = new ArrayList<>();
 
+  /** {@code ranges} must be in descending order. */
   void addQuery(Pipeline pipeline, List<IdRange> ranges, WorkingSet rows) {
     if (!ranges.isEmpty()) {
       pipeline.addQuery(
@@ -52,8 +54,8 @@ public final class RecentChanges {
     return entries;
   }
 
-  /** Returns whether the ranges may hold further changes. */
-  public boolean isTruncated() {
-    return entries.size() >= MAX_ROW_COUNT;
+  /** Returns the highest id whose changes the row limit may have omitted, or 0 if none. */
+  public long getLastIncompleteId() {
+    return entries.size() < MAX_ROW_COUNT ? 0 : entries.getLast().transactionId();
   }
 }
