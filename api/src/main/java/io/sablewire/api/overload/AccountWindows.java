@@ -90,11 +90,13 @@ public final class AccountWindows<T> {
   private long minLatencyNanos = SLOT_TIMEOUT_NANOS;
   private long previousMinLatencyNanos = SLOT_TIMEOUT_NANOS;
   private long latencyPeriodStartNanos;
+  private long lastSaveNanos;
 
   public AccountWindows(Ticker ticker) {
     this.ticker = ticker;
     competitionEndNanos = ticker.read();
     latencyPeriodStartNanos = competitionEndNanos;
+    lastSaveNanos = competitionEndNanos;
   }
 
   /** Queues a write that exceeds its window, if {@code tryReserveQueue} then returns true. */
@@ -134,6 +136,12 @@ public final class AccountWindows<T> {
       minLatencyNanos = SLOT_TIMEOUT_NANOS;
     }
     if (isSaved) {
+      // A stall may be a failover to a more distant primary or standby.
+      if (nowNanos - lastSaveNanos > SLOT_TIMEOUT_NANOS) {
+        minLatencyNanos = SLOT_TIMEOUT_NANOS;
+        previousMinLatencyNanos = SLOT_TIMEOUT_NANOS;
+      }
+      lastSaveNanos = nowNanos;
       minLatencyNanos = Math.min(minLatencyNanos, nowNanos - slot.startNanos);
     }
     Window window = windows.get(slot.flow.account());

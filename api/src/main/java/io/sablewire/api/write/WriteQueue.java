@@ -35,12 +35,19 @@ import org.jspecify.annotations.Nullable;
  * journal/group-commit.md. Admission bounds the content. Thread-safe.
  */
 final class WriteQueue {
+  static final Cost MAX_BATCH_COST = new Cost(2048, 4 << 20);
+
   /**
-   * Times the thread count, this is what a new write can find ahead of it in the primary, the
-   * standby's replay and the change log. A flood's excess waits here instead, where accounts take
-   * turns. See journal/fairness.md.
+   * The limit without a backlog. Times the thread count, this is what a new write can find ahead of
+   * it in the primary, the standby's replay and the change log. See journal/fairness.md.
    */
-  static final Cost MAX_BATCH_COST = new Cost(256, 4 << 20);
+  private static final int BASE_BATCH_EVENTS = 256;
+
+  /**
+   * A batch may take this fraction of the queued writes, so that the round trips of a distant
+   * standby do not limit the throughput. See journal/review-of-write-path.md.
+   */
+  private static final int BACKLOG_DIVISOR = 8;
 
   /** One domain commits one batch at a time, so this divided by the commit latency is its rate. */
   static final Cost MAX_HOT_BATCH_COST = new Cost(8192, 24 << 20);
@@ -175,6 +182,7 @@ final class WriteQueue {
   private final RateMeter sharedRate = new RateMeter(System.nanoTime());
   private long nextSharedNanos = System.nanoTime();
   private boolean isIntervalAwaited;
+  private int queuedWriteCount;
 
   WriteQueue(Duration commitInterval) {
     commitIntervalNanos = commitInterval.toNanos();
@@ -186,6 +194,7 @@ final class WriteQueue {
       boolean isNew = !flows.containsKey(write.flow);
       FlowQueue queue = flows.computeIfAbsent(write.flow, FlowQueue::new);
       queue.writes.addLast(write);
+      queuedWriteCount++;
       if (isNew) {
         scheduleFlow(queue);
       }
@@ -213,7 +222,7 @@ final class WriteQueue {
           switch (pool) {
             case LOCK_WAIT -> MAX_HOT_BATCH_COST;
             case OWNERSHIP, ACTIVATION, OWNER_LOCK_WAIT -> MAX_OWNERSHIP_BATCH_COST;
-            case SHARED, LARGE -> MAX_BATCH_COST;
+            case SHARED, LARGE -> computeSharedLimit();
           };
       long turnSize = Math.max(MIN_WRITES_PER_TURN, limit.eventCount() / sharingCount);
       List<Slice> batch = new ArrayList<>();
@@ -230,6 +239,7 @@ final class WriteQueue {
             && !writes.getFirst().isIsolated
             && writes.size() < turnSize
             && canAddWrite(pool, queue, cost, limit));
+        queuedWriteCount -= writes.size();
         batch.add(new Slice(queue.flow, writes));
         Cost batchCost = cost;
         queue =
@@ -250,6 +260,13 @@ final class WriteQueue {
     } finally {
       lock.unlock();
     }
+  }
+
+  private Cost computeSharedLimit() {
+    return new Cost(
+        Math.clamp(
+            queuedWriteCount / BACKLOG_DIVISOR, BASE_BATCH_EVENTS, MAX_BATCH_COST.eventCount()),
+        MAX_BATCH_COST.byteCount());
   }
 
   /** No other thread takes shared flows meanwhile. */
@@ -295,6 +312,7 @@ final class WriteQueue {
     lock.lock();
     try {
       deferred.reversed().forEach(requireNonNull(flows.get(slice.flow())).writes::addFirst);
+      queuedWriteCount += deferred.size();
     } finally {
       lock.unlock();
     }
@@ -311,6 +329,7 @@ final class WriteQueue {
         releaseLargeSlot(queue);
         if (release != Release.EXECUTED) {
           slice.writes().reversed().forEach(queue.writes::addFirst);
+          queuedWriteCount += slice.writes().size();
         }
         if (release == Release.EXECUTED || queue.writes.isEmpty()) {
           queue.retryDelayMs = 0;

@@ -45,6 +45,18 @@ class AccountWindowsTest {
   }
 
   @Test
+  void growsAfterAFailoverToADistantPrimary() {
+    submitWrite("customer", -1);
+    submitFlood(14_000);
+    simulateClosedLoop(2000, 25, 30);
+    nowMillis += 1500;
+    simulateClosedLoop(3000, 150, 30);
+    floodSavedCount = 0;
+    simulateClosedLoop(5000, 150, 30);
+    assertThat(floodSavedCount).isGreaterThan(145_000);
+  }
+
+  @Test
   void queuesNothingOfTheOnlyAccount() {
     submitFlood(14_000);
     assertThat(shardQueue).hasSize(14_000);

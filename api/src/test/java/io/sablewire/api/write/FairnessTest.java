@@ -66,6 +66,40 @@ class FairnessTest {
   }
 
   @Test
+  void drainsAStallsBacklogAtTenThousandWritesPerSecondWithTransactionsOf150Millis()
+      throws Exception {
+    int zoneCount = 0;
+    int takenCount = 0;
+    while (zoneCount < 20_000) {
+      addWrite("product", zoneCount++);
+    }
+    for (int millis = 0; millis < 1500; millis += 150) {
+      for (int i = 0; i < 1500; i++) {
+        addWrite("product", zoneCount++);
+      }
+      for (int thread = 0; thread < 8 && takenCount < zoneCount; thread++) {
+        takenCount += queue.takeBatch(Pool.SHARED).size();
+      }
+    }
+    assertThat(zoneCount - takenCount).as("writes still queued").isZero();
+  }
+
+  @Test
+  void returnsToSmallBatchesAfterABacklogWithRetries() throws Exception {
+    for (int zoneId = 0; zoneId < 20_000; zoneId++) {
+      addWrite("product", zoneId);
+    }
+    queue.releaseSlices(queue.takeBatch(Pool.SHARED), WriteQueue.Release.FAILED);
+    for (int takenCount = 0; takenCount < 20_000; ) {
+      takenCount += queue.takeBatch(Pool.SHARED).size();
+    }
+    for (int zoneId = -1; zoneId >= -2048; zoneId--) {
+      addWrite("product", zoneId);
+    }
+    assertThat(queue.takeBatch(Pool.SHARED)).hasSize(256);
+  }
+
+  @Test
   void givesAHotZoneWithQueuedWritesALargerBatch() throws Exception {
     for (int i = 0; i < 20_000; i++) {
       addWrite("alice", 1);
