@@ -87,12 +87,15 @@ final class ConnectivityMonitor {
   /**
    * A node in a site that is cut off still reaches the servers there, perhaps a former primary, but
    * no peer that it could ask. Load cannot cause this, because a busy broker accepts connections.
+   * The other sites may have lost half of the brokers too, but not most of a shard's servers.
    */
   private boolean isIsolated() {
+    if (!brokers.isAnyReachable() && database.getShards().stream().noneMatch(Shard::hasPrimary)) {
+      return true;
+    }
     return !brokers.isMajorityReachable()
         && database.getShards().stream()
-            .noneMatch(
-                shard -> shard.hasPrimary() && shard.isMajorityAnswering(MAX_SERVER_SILENCE));
+            .allMatch(shard -> shard.isMinorityAnswering(MAX_SERVER_SILENCE));
   }
 
   /** A primary that is merely slow does not count, so that load turns no client away. */

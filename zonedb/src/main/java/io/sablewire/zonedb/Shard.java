@@ -88,10 +88,10 @@ public final class Shard implements AutoCloseable {
     return hasPrimary() && !isPrimaryDistant();
   }
 
-  /** Returns whether more than half of the servers have answered within {@code maxSilence}. */
-  public boolean isMajorityAnswering(Duration maxSilence) {
+  /** Returns whether fewer than half of the servers have answered within {@code maxSilence}. */
+  public boolean isMinorityAnswering(Duration maxSilence) {
     return 2 * servers.stream().filter(it -> it.getSilence().compareTo(maxSilence) < 0).count()
-        > servers.size();
+        < servers.size();
   }
 
   /** Returns whether a read of the next standby may take much longer than one of the primary. */
