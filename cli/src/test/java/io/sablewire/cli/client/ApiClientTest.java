@@ -139,6 +139,23 @@ final class ApiClientTest {
   }
 
   @Test
+  void repeatsWriteAfterTimeoutOnlyWithAnIdempotencyKey() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      List<String> urls =
+          List.of("http://127.0.0.1:" + frozen.getLocalPort(), startHealthyServer());
+      try (ApiClient client = new ApiClient(urls, "token", SHORT_TIMEOUTS)) {
+        assertThatThrownBy(() -> client.send(WRITE).join()).hasMessageContaining("outcome unknown");
+        assertThat(healthyRequestCount).hasValue(0);
+      }
+      try (ApiClient client = new ApiClient(urls, "token", SHORT_TIMEOUTS)) {
+        ApiRequest rebuild = new ApiRequest("POST", "/v1/zones/1/rebuild", null);
+        assertThat(client.send(rebuild).join().mayHaveDuplicate()).isFalse();
+        assertThat(healthyRequestCount).hasValue(1);
+      }
+    }
+  }
+
+  @Test
   void repeatsReadAfterTimeout() throws IOException {
     List<String> urls = List.of(startServer(_ -> {}), startHealthyServer());
     try (ApiClient client =
