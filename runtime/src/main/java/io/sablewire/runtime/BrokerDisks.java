@@ -1,6 +1,7 @@
 package io.sablewire.runtime;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -21,13 +22,15 @@ import org.slf4j.LoggerFactory;
  * wait for its disk. One that does not answer counts as fast. See
  * journal/bug-K28-slow-broker-disks.md.
  *
- * <p>Requests and replies are two longs: a nonce, and the flush time in milliseconds or 0.
+ * <p>Messages are two longs: a nonce, and 0 in a request. A reply has the flush time in
+ * milliseconds there, or -1 for a fast disk, so that no broker answers a reply.
  */
 public final class BrokerDisks {
   static final int MAX_FACTOR = 16;
 
   private static final Logger LOG = LoggerFactory.getLogger(BrokerDisks.class);
   private static final int MESSAGE_BYTES = 2 * Long.BYTES;
+  private static final long FAST_DISK = -1;
   private static final Duration POLL_INTERVAL = Timeouts.scaleMillis(200);
 
   /** The flush time for which the configured timeouts suffice. */
@@ -38,6 +41,7 @@ public final class BrokerDisks {
 
   private final List<HostAndPort> brokers;
   private final int[] recentFactors = new int[REMEMBERED_POLL_COUNT];
+  private final SecureRandom random = new SecureRandom();
   private int pollCount;
 
   public BrokerDisks(List<HostAndPort> brokers) {
@@ -51,9 +55,9 @@ public final class BrokerDisks {
       try {
         DatagramPacket packet = new DatagramPacket(message.array(), MESSAGE_BYTES);
         socket.receive(packet);
-        long millis = slowFlushMillis.getAsLong();
-        if (millis > 0 && packet.getLength() == MESSAGE_BYTES && message.getLong(Long.BYTES) == 0) {
-          message.putLong(Long.BYTES, millis);
+        if (packet.getLength() == MESSAGE_BYTES && message.getLong(Long.BYTES) == 0) {
+          long millis = slowFlushMillis.getAsLong();
+          message.putLong(Long.BYTES, millis > 0 ? millis : FAST_DISK);
           socket.send(packet);
         }
       } catch (IOException e) {
@@ -64,19 +68,34 @@ public final class BrokerDisks {
 
   /** Keeps the factor of {@link KafkaTimeouts} current, until the thread is interrupted. */
   public void runPolls() throws IOException, InterruptedException {
-    SecureRandom random = new SecureRandom();
     try (DatagramSocket socket = new DatagramSocket()) {
       while (!Thread.interrupted()) {
+        long endNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
         int previous = KafkaTimeouts.getFactor();
-        int factor = recordPoll(pollBrokers(socket, random.nextLong()));
+        int factor = recordPoll(pollBrokers(socket));
         KafkaTimeouts.setFactor(factor);
         if ((factor > 1) != (previous > 1)) {
           // A broker's log may be on the slow disk.
           Thread.startVirtualThread(() -> logFactor(factor));
         }
+        Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
       }
     }
     throw new InterruptedException();
+  }
+
+  /** Polls at once, because the factor can be a poll interval old. Thread-safe. */
+  public boolean isMajoritySlow() {
+    try (DatagramSocket socket = new DatagramSocket()) {
+      return computeMedian(pollBrokers(socket)) > 0;
+    } catch (IOException e) {
+      LOG.debug("Cannot open a socket to poll the disks", e);
+      return false;
+    }
+  }
+
+  private static long computeMedian(long[] values) {
+    return Arrays.stream(values).sorted().toArray()[(values.length - 1) / 2];
   }
 
   private static void logFactor(int factor) {
@@ -89,15 +108,15 @@ public final class BrokerDisks {
 
   /** Returns the factor for the timeouts, given the flush time of each broker. */
   int recordPoll(long[] slowFlushMillis) {
-    long[] sorted = Arrays.stream(slowFlushMillis).sorted().toArray();
-    long median = sorted[(sorted.length - 1) / 2];
+    long median = computeMedian(slowFlushMillis);
     pollCount = (pollCount + 1) % recentFactors.length;
     recentFactors[pollCount] = Math.clamp(median / BASE_FLUSH_TIME.toMillis(), 1, MAX_FACTOR);
     return Arrays.stream(recentFactors).max().orElseThrow();
   }
 
-  /** Takes one poll interval. */
-  long[] pollBrokers(DatagramSocket socket, long firstNonce) {
+  /** Returns when all brokers have replied, or after one poll interval with 0 for the others. */
+  private long[] pollBrokers(DatagramSocket socket) {
+    long firstNonce = random.nextLong();
     long endNanos = System.nanoTime() + POLL_INTERVAL.toNanos();
     ByteBuffer message = ByteBuffer.allocate(MESSAGE_BYTES);
     for (int index = 0; index < brokers.size(); index++) {
@@ -124,7 +143,7 @@ public final class BrokerDisks {
       } catch (IOException e) {
         LOG.debug("Cannot read a reply to a poll of the disks", e);
       }
-    } while (endNanos - System.nanoTime() > 0);
+    } while (endNanos - System.nanoTime() > 0 && Longs.contains(slowFlushMillis, 0));
     return slowFlushMillis;
   }
 }

@@ -73,7 +73,7 @@ public final class SlowDiskMonitor {
     // Loads the classes while the disk is fast.
     ProcessSockets.shutDownAll(_ -> false);
     CriticalThreads.startThread("disk-probe", this::probeDisk);
-    new ProgressWatch(fastProbeCount::get, SLOW_DURATION, this::isolateLeader)
+    new ProgressWatch(fastProbeCount::get, SLOW_DURATION, () -> isolateLeader(disks))
         .startThread("slow-disk-monitor");
   }
 
@@ -98,11 +98,13 @@ public final class SlowDiskMonitor {
         : Duration.ofNanos(flushNanos).toMillis();
   }
 
-  private void isolateLeader() throws InterruptedException {
-    if (KafkaTimeouts.getFactor() > 1 || BrokerMetrics.readLeaderCount() <= 0) {
+  private void isolateLeader(BrokerDisks disks) throws InterruptedException {
+    long startCount = fastProbeCount.get();
+    if (KafkaTimeouts.getFactor() > 1
+        || BrokerMetrics.readLeaderCount() <= 0
+        || disks.isMajoritySlow()) {
       return;
     }
-    long startCount = fastProbeCount.get();
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (fastProbeCount.get() == startCount
         && KafkaTimeouts.getFactor() == 1
