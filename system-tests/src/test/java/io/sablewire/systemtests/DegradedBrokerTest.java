@@ -69,20 +69,18 @@ class DegradedBrokerTest {
       for (Path fifo : fifos) {
         blockDiskProbe(fifo);
       }
+      Stopwatch stopwatch = Stopwatch.createStarted();
 
       for (String node : List.of("log-1", "log-2", "log-3", "api-1", "builder-1", "edge-1")) {
         await().atMost(TIMEOUT).until(() -> cluster.readLog(node).contains("have slow disks"));
       }
       assertEditsFlow(cluster, () -> {});
-      Stopwatch stopwatch = Stopwatch.createStarted();
-      while (stopwatch.elapsed().compareTo(Duration.ofSeconds(5)) < 0) {
-        // The first slow broker may begin to isolate itself, but must stop before the limit of 3 s.
+      do {
         for (String broker : brokers) {
-          assertThat(cluster.readLog(broker))
-              .doesNotContainPattern("Refused all connections for PT([3-9]|\\d\\d)");
+          assertThat(cluster.readLog(broker)).doesNotContain("Refused all connections");
         }
         Thread.sleep(Duration.ofMillis(200));
-      }
+      } while (stopwatch.elapsed().compareTo(Duration.ofMinutes(1)) < 0);
     }
   }
 
