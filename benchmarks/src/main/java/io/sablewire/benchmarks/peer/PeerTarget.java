@@ -179,6 +179,8 @@ public final class PeerTarget implements Target {
   @Override
   public synchronized void close() {
     processes.forEach(process -> process.destroyForcibly().onExit().join());
+    // The shutdown hook closes again, and onExit would wait for any process that has reused a pid.
+    processes.clear();
     try {
       if (Files.exists(directory)) {
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
