@@ -92,7 +92,16 @@ The idle machine was not available again. These runs had a load average of 57 to
 The smaller transactions first brought a regression. A batch ended at the first write that did not fit, so beside edits of 500 names another account got one write for each of them: 1,884 / 6,435 ms.
 A batch now passes over such an account, which keeps its turn: 129 / 396 ms, at a load average of 107. At 20,000 changes/s the cluster used 722 and 627 µs for each, against 570 and 606 on `b32c5827`, with other features and under varying load.
 
-No other account was refused. **Neither the 250 ms nor the window's cost to the heavy account on an idle machine is measured.** A flood that is divided among many accounts fills no window, and has only the smaller transactions.
+No other account was refused. A flood that is divided among many accounts fills no window, and has only the smaller transactions.
+
+On an otherwise idle machine, alternating, with 30,000 zones and a window of 15 s that the flood nearly fills:
+
+| | Others' p50 / p99, ms | Heavy account, edits/s | Steal, cores | The steady load alone, p50 / p99 |
+| --- | --- | --- | --- | --- |
+| `b32c5827` | 463 / 1,411; 1,185 / 5,831; 481 / 1,637 | 26,800; 8,300; 23,700 | 0; 14; 0.4 | 15 / 22; 14 / 22; 14 / 23 |
+| The window (`6d96e7f5`) | 98 / 278; 320 / 1,261; 101 / 406 | 23,300; 6,800; 22,100 | 0.1; 12; 0.1 | 15 / 25; 51 / 116; 14 / 22 |
+
+**The 250 ms are missed**, in the flood's first three to five seconds; later ones have a p99 of 140 to 190 ms. The heavy account loses about a tenth. [Batches and windows that grow](review-of-write-path.md) came after these runs.
 
 ## Not tried
 
