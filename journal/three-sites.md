@@ -3,8 +3,8 @@
 **Question.** With sites 20 ms apart, how long does an edit take with each edge log, and how long is the gap when a whole site loses power, is partitioned or is cut off one way, at 10,000 changes/s?
 One machine cannot say: a kill keeps its page cache, so no unflushed write is lost, and its nodes share their cores and their disk.
 
-**Answer.** An edit takes 148 / 276 ms with Kafka, within the target of 180 / 300. A site that is known not to have the primary costs 2 to 3.5 s. **The primary's site costs 20 to 55 s of slow and refused writes, against a target of 5.**
-No run lost a change, moved a name back or needed an operator, and `verify` was clean after all four.
+**Answer.** An edit takes 148 / 276 ms with Kafka, within the target of 180 / 300. A site that is known not to have the primary costs 2 to 3.5 s. **The primary's site costs 21 to 55 s of slow and refused writes, against a target of 5.**
+No run lost a change, moved a name back or needed an operator, and `verify` was clean after all five.
 
 **Machines.** Each site has two virtual machines of 8 cores: one for the database and etcd, and one for a broker, an API node, a builder and a root. The generator is a seventh, beside the first site.
 TLS, CUBIC and 20,000 zones. Traffic passes through tunnels that use those cores. Runs 3 and 4 had other machines than runs 1 and 2, so the pairs cannot be compared. **Each figure is one run or one fault.**
@@ -61,3 +61,10 @@ A standby was promoted after 1 to 2 s, so the election is not the cause.
 So after each failover a shard has no spare node for as long as a copy takes.
 
 Next: keep the other sites' writers and builders warm with a small share of real work, or with ahead-of-time profiles; do no work for a request that was reset; and repeat this with a machine for each role.
+
+## After batches that grow
+
+**Question.** Runs 3 and 4 had transactions of at most 256 names, which [can cap a shard near this rate](review-of-write-path.md). Does the recovery get shorter now that they grow with the backlog?
+
+One more partition of the primary's site, with `f454b0ce`, Kafka and a third set of machines: the median was below 1 s again after **21 s**, the slowest change took 23 s, and 20,383 were refused. `verify` was clean.
+That is shorter than any earlier recovery from this fault within a window, but the machines differed, so the fix's own gain is unknown. The next site's machine again went from 260% to 780% of its 800. The former primary installed its copy 23 s after the partition healed.
