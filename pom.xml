@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.sablewire</groupId>
   <artifactId>sablewire</artifactId>
-  <version>0.1.0</version>
+  <version>1.0.0</version>
   <packaging>pom</packaging>
   <name>Sablewire</name>
   <description>Turns DNS edits into edge data with targeted builds.</description>

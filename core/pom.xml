@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.sablewire</groupId>
     <artifactId>sablewire</artifactId>
-    <version>0.1.0</version>
+    <version>1.0.0</version>
   </parent>
   <artifactId>sablewire-core</artifactId>
 

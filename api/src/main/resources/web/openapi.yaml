@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Sablewire API
-  version: 0.1.0
+  version: 1.0.0
   description: >-
     A 2xx reply to a write means that it is saved. After a 4xx, nothing changed. After a 5xx, the
     outcome is unknown. Names are case-insensitive and fully qualified, with or without the
@@ -1216,7 +1216,7 @@ components:
         built_at:
           type: [string, "null"]
           format: date-time
-          description: When the builder finished the build's last batch; null for a build of release 0.1.0
+          description: When the builder finished the build's last batch; null for a build of release b055e2c
         changed_at:
           type: [string, "null"]
           format: date-time

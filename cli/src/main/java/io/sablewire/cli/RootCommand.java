@@ -7,7 +7,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "sablewire",
     description = "Turns DNS edits into edge data with targeted builds.",
-    version = "sablewire 0.1.0",
+    version = "sablewire 1.0.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
 class RootCommand {}
