@@ -71,7 +71,7 @@ iterators, in the database's order and without the block cache.
 | Rebuild in the store's order, and stream its keys | Not built: 540M keys from each node, and a merge of all shards |
 | **Sums of hashes by logical partition** | Chosen. A sum ignores order, so each side scans in its own. Orphans change it too. A node sends 2 KiB for each 8 MiB |
 
-The relay's CPU time fell from 255 to 24 s; `docs/verification.md` has the runs, at a load average of 80 to 100. With C1 only it was 35 s. The client's fell only from 110 s to between 75 and 85,
+The relay's CPU time fell from 255 to 24 s; [an earlier manual](figures-before-1.0.md#verify) has the runs, at a load average of 80 to 100. With C1 only it was 35 s. The client's fell only from 110 s to between 75 and 85,
 because it still rebuilds every key. Extrapolated to 30M zones, both need about three minutes.
 
 It is not the default: it relies on a 64-bit hash that is not cryptographic, needs upgraded nodes, and under load ends in the byte comparison anyway. That fallback scans the whole

@@ -10,7 +10,7 @@ Found by a review (model-run) of `f822414`. Another compared each gap with the c
 | The automatic choice of a standby | `LoadPolicyTest` and `GroupSelectorTest` check the choice. It selects between two read paths, and the checker has run with each | No checker run has switched between them. `PromisesTest` forces forwarding, but no standby reads |
 | The checker omits prerequisites, account tokens, restores and adding a shard | `DnsUpdateTest`, `RevocationRestoreTest`, `BackupCommandsTest`, `DataLossRecoveryTest` and `ReleaseTest` stage them. The `bug-backup-*`, `bug-operator-*` and `bug-connectors-*` files show how many bugs were there | No history of them is checked under random faults |
 
-**A larger gap.** The [results and recovery times](../docs/guarantees.md#results) on separate machines are of d4e03ba. The correctness fixes have since changed the failover, the brokers' start and the answers of delayed zones,
+**A larger gap.** The [results and recovery times](figures-before-1.0.md#runs-of-the-checker) on separate machines are of d4e03ba. The correctness fixes have since changed the failover, the brokers' start and the answers of delayed zones,
 and have run on one machine only, because no separate machines were available.
 
 Each gap needs a new fault or workload in the checker, or separate machines, so none was a small change.

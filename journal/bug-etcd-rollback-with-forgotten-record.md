@@ -7,7 +7,7 @@ primary. Staged on the real programs, 20 of 22 saved edits were missing.
 
 **Cause.** A rollback of etcd is noticed by the node that took part in both the lost commit and the new election. That node was B, whose `failover-record.json` had gone back too.
 
-**Fix.** A starting agent treats etcd as unreachable until it has [caught up](../docs/failover.md#catching-up): etcd's members have the start times that it recorded, or both peers have
+**Fix.** A starting agent treats etcd as unreachable until it has [caught up](../docs/failover.md#fault-model): etcd's members have the start times that it recorded, or both peers have
 answered a request with its process's random id, or the operator has created `force-promotion`. The requests are in the ancestry's key, which agents of `f822414` do not read.
 
 **First attempt.** With only that, 14 of 300,000 simulated runs still lost a commit, and one did not recover. The three that I read had two causes:

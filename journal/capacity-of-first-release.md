@@ -200,7 +200,7 @@ the switch is 2 s. A change's delay runs from the root's answer and includes the
 
 A root with the default cache and Shenandoah was pinned to 4 cores of a busy 32-core virtual machine, and the rest of a `--small` cluster
 to 4 others. It held 200,000 zones and a 5M-record giant in memory-backed files, and ran as root, so it had its
-[priorities and receive buffer](../docs/dns.md#scheduling). An open-loop generator (not shipped) on a ninth core sent 100,000 queries/s for uniformly random
+[priorities and receive buffer](../docs/edge-store.md#answering-queries). An open-loop generator (not shipped) on a ninth core sent 100,000 queries/s for uniformly random
 names of the giant while every record of it was rewritten. Latency runs from the scheduled send time; response codes were checked, records were not.
 Commit `9a497c6`:
 

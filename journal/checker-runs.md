@@ -1,10 +1,10 @@
 # Runs of the history checker
 
-[History checker](history-checker.md) has the design and what each early run found. [Guarantees](../docs/guarantees.md#results) has the current result.
+[History checker](history-checker.md) has the design and what each early run found. [Another entry](figures-before-1.0.md#runs-of-the-checker) has the result of `d4e03ba`.
 
 ## Up to b055e2c, with Patroni
 
-The database's failover lost acknowledged writes, or kept unacknowledged ones, in the [staged fault sequences](../docs/failover.md#tests). Each is now fixed and has a test.
+The database's failover lost acknowledged writes, or kept unacknowledged ones, in the [staged fault sequences](figures-before-1.0.md#staged-failover-sequences). Each is now fixed and has a test.
 No other run has found a lost write or a wrong answer. **No run of 200 faults on separate machines in this period passed
 `RECOVERY`**: each left the cluster unable to write or build for minutes. The fixes for the last run's three stalls,
 in 924328c, and all later changes to the failover were checked on one machine only, so without a network partition.
@@ -97,7 +97,7 @@ Reading the write path, forwarding, the mover, the guard without state reads, co
 
 ### Runs on separate machines
 
-All four had the layout and flags of the [current result](../docs/guarantees.md#results), with the checker on a 19th VM of 4 cores, and a fresh deployment.
+All four had the layout and flags of the [current result](figures-before-1.0.md#runs-of-the-checker), with the checker on a 19th VM of 4 cores, and a fresh deployment.
 A loop restarted processes that exited; only brokers with a full disk did. A fault's window ended 2 s after it was undone and its restarted nodes were ready.
 The 58 random faults of the second run shared one window.
 
@@ -159,7 +159,7 @@ Each is attributed to the last fault before its first attempt, so the 6.7 s of a
 ## Faults at 10,000 changes/s, and the run on d4e03ba
 
 The checker's 500 writes/s say little about the limits, which are defined at 10,000 changes/s. Both commits below had the layout and command of
-[Recovery times](../docs/guarantees.md#recovery-times), with two fresh deployments each. They had two shards, because 3 GB of data and WAL on each node
+[Recovery times](figures-before-1.0.md#recovery-times), with two fresh deployments each. They had two shards, because 3 GB of data and WAL on each node
 and a second copy already approach the 8 GiB disks. Faults lasted 10 s on fa76542 and 8 s on d4e03ba. The machines differed, so only large changes mean anything.
 
 | Fault | fa76542, s | d4e03ba, s | Evidence |

@@ -111,5 +111,5 @@ Pipelining one zone's transactions was considered and not built. It needs optimi
 
 ## Faults at 10,000 changes a second
 
-`docs/guarantees.md` has later figures. In the first run, the script that should have selected the primary matched all three database nodes, so a single primary's failure was not measured.
+[Another entry](figures-before-1.0.md#recovery-times) has later figures. In the first run, the script that should have selected the primary matched all three database nodes, so a single primary's failure was not measured.
 After all three had been paused for 8 s, the shard elected a primary 1.5 s after they resumed, and the queued writes needed 8 s more.

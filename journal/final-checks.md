@@ -7,7 +7,7 @@ All ran on one machine of 32 cores. The independent scripts were written and run
 | The 121 reproducers of the known bugs, seven at a time | `e4b2be2` | All hold; five are restaged, see below |
 | 25 scripts that follow the procedures of `docs/recovery.md` and both upgrades under load | `e4b2be2` | All hold |
 | The independent history check with TLS, two shards, relays and moves: three profiles, 110 faults | `4581986` | No violation. Its checker found all 23 planted ones |
-| `sablewire check`, with nothing else running | `4581986` | [No violation](../docs/guarantees.md#results) |
+| `sablewire check`, with nothing else running | `4581986` | [No violation](figures-before-1.0.md#runs-of-the-checker) |
 | `bin/sablewire demo` in a fresh clone | `4581986` | Passed |
 
 `4581986` differs from `e4b2be2` only in two rules for delayed zones. The 18 shorter reproducers of the builders held on it too.

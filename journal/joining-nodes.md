@@ -48,7 +48,7 @@ the send window keeps at the parent: a slow site would change parents throughout
 
 ## On separate machines
 
-`docs/capacity.md` has the figures, from commit `297285a`: before the ramp and the separate loops, which that run prompted.
+[capacity-of-first-release.md](capacity-of-first-release.md) has the figures, from commit `297285a`: before the ramp and the separate loops, which that run prompted.
 
 - All slow samples of the join were in its seconds 10 to 13, on the checkpoint sources and their children. The sources were at
   93 to 99% CPU then, and at 55 to 80% in the rest of the upload, which delayed nothing. The root retransmitted nothing.

@@ -1,6 +1,6 @@
 # Why stages are beyond twice their limit
 
-The figures are in docs/roofline.md. One change takes 3 to 4 times its limit on an Intel machine. On the AMD machines of this entry it took 7 to 12 times; the difference is the machine, not the code. The ratios below are from an earlier run at 12.7 ms. A cause is measured only where this entry gives a number for it.
+The figures are in [figures-before-1.0.md](figures-before-1.0.md#roofline). One change takes 3 to 4 times its limit on an Intel machine. On the AMD machines of this entry it took 7 to 12 times; the difference is the machine, not the code. The ratios below are from an earlier run at 12.7 ms. A cause is measured only where this entry gives a number for it.
 
 A trace of the scheduler at 30 changes/s shows the common cause. A change passes about 30 times from one thread to another. Each woken thread starts on an
 idle virtual CPU and runs for 0.1 to 0.8 ms, and the profile has no hot spot, so we attribute that to cold caches. The limit counts a hot round trip for each stage.

@@ -1,6 +1,6 @@
 # Running on separate machines
 
-The current results are in `docs/capacity.md`; the last section covers their runs. In the first series, four deployments ran side by side, about 380 machines in all,
+The current results are in [capacity-of-first-release.md](capacity-of-first-release.md); the last section covers their runs. In the first series, four deployments ran side by side, about 380 machines in all,
 each figure once. Round trips of 2 to 5 ms inside a site exposed what loopback had hidden.
 The builds were `dfdd100` and two later ones with the fixes below, so later speed work is not in the
 figures. The canary and the host scripts were throwaway and are not in the repository.
@@ -62,7 +62,7 @@ and 43 s. I expected a factor of 4 and got 1.3 to 1.5 at the long distances; the
 
 - The 30M latency run reported p50 820 ms, while the product's own histogram showed p99 under 91 ms.
   I blamed the generator's 38,000 polls a second and reran with `--poll-interval 10000`; it still
-  polled as much, and reported 634 ms. The cause is open, and `docs/capacity.md` gives both figures.
+  polled as much, and reported 634 ms. The cause is open, and [capacity-of-first-release.md](capacity-of-first-release.md) gives both figures.
 - On the roots, the benchmark's headline p99 was 359, 206 and 516 ms at 3, 30 and 300 nodes, against
   124, 100 and 76 ms for the canary. The differences are spikes of a few seconds that the canary and
   the API replies did not show. They may be the same polling overload, or one builder; I do not know.

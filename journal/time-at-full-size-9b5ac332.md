@@ -2,7 +2,7 @@
 
 **Question.** With 30M zones, a 60M-record giant and 300 sites: where does an edit's time go, where does the rewrite's, and why are the last sites last?
 
-**Machines.** As in `docs/capacity.md`: 8 shards of three nodes, 4 builders and 3 brokers of 4 cores; 2 API nodes and 3 roots of 8; 297 relays of 2, in four regions at 20, 80, 150 and 250 ms. TLS and CUBIC.
+**Machines.** As in [figures-before-1.0.md](figures-before-1.0.md#separate-machines): 8 shards of three nodes, 4 builders and 3 brokers of 4 cores; 2 API nodes and 3 roots of 8; 297 relays of 2, in four regions at 20, 80, 150 and 250 ms. TLS and CUBIC.
 They are virtual, their speeds differ by up to a factor of 2, and a round trip inside a site takes 2 ms or more. Roles were not placed by steal time. **Each figure is one run.**
 
 ```sh

@@ -3,7 +3,7 @@
 ## Problem
 
 The three sizes had never run together, and on 300 sites only a small canary zone had been timed. Two attempts were correct, and missed both latency limits.
-`docs/capacity.md` has the [second](#second-attempt); the sections before that one describe the first.
+[capacity-of-first-release.md](capacity-of-first-release.md) has the [second](#second-attempt); the sections before that one describe the first.
 
 The first ran `ce2fbc4` before a rebase, with the generator of `c8a6b36`, so it predates the halved sweep batches of `cc7bbe0`. Only the timed shard had standbys, and the API nodes had 4 cores.
 The upload took 228 s and the rewrite 575 s. Halfway, 30 relays were killed, emptied and started again. p50 / p99 in ms on the last site:

@@ -31,7 +31,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Times the operations from which docs/roofline.md computes its limits. */
+/** Times the operations from which the hardware limit in docs/performance.md is computed. */
 @Command(
     name = "primitives",
     description =

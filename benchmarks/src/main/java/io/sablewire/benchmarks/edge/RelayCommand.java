@@ -30,7 +30,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Times one relay below a root without an origin, in an open loop (docs/edge-store.md). */
+/** Times one relay below a root without an origin, in an open loop (docs/benchmarks.md). */
 @Command(
     name = "relay",
     description =

@@ -10,7 +10,7 @@ import io.sablewire.core.model.ZoneTraits;
 /** Classifies a change into the smallest scope that writes the bytes of a full rebuild. */
 @FunctionalInterface
 public interface BuildPlanner {
-  /** The rules that docs/scopes.md proves exact. */
+  /** The rules that docs/architecture.md proves exact. */
   BuildPlanner TARGETED =
       change -> new BuildScope(classifyKind(change), ImmutableSet.copyOf(change.names()));
 

@@ -17,7 +17,10 @@ import java.util.Objects;
 import java.util.Set;
 import org.xbill.DNS.Type;
 
-/** The expected scopes, derived from changed keys and from docs/scopes.md, without the planner. */
+/**
+ * The expected scopes, derived from changed keys and from docs/architecture.md, without the
+ * planner.
+ */
 final class ScopeOracle {
   private ScopeOracle() {}
 

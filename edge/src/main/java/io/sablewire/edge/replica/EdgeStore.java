@@ -25,6 +25,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's current replica, and whether it may be read. The replication thread alone opens,
  * replaces and writes it; the read methods are thread-safe.
+ *
+ * <p>The node's data directory has these entries, besides its lock and the operator's files:
+ *
+ * <pre>
+ * replica/           RocksDB; see ReplicaKeys
+ * replica-previous/  the replica of a lost log, while it answers queries
+ * images/            image files, named by their hash in hex
+ * image-downloads/   partial images, uploads in progress and recent patches
+ * frames/            RocksDB; see FrameCache
+ * checkpoints/       hard links to the files that peers are downloading
+ * download/          a checkpoint in progress
+ * log/               on a root with --edge-log roots, its copy of the edge log
+ * alias-targets      the last good answers of ALIAS targets, as gzipped SavedTarget messages
+ * sites              on a root, a Report message with the sites that it has seen
+ * peers              the relays that the node has met most recently
+ * last-current       see DataAge
+ * </pre>
  */
 public final class EdgeStore implements DnsStore, AutoCloseable {
   private static final int PROBE_BYTES = 8 << 20;

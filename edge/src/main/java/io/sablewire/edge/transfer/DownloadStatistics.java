@@ -2,7 +2,19 @@ package io.sablewire.edge.transfer;
 
 import java.util.Locale;
 
-/** What explains the duration of one download (docs/edge-store.md). Not thread-safe. */
+/**
+ * The fields of the log line that explains the duration of one download. Not thread-safe.
+ *
+ * <ul>
+ *   <li>A large {@code farRelayMb} or {@code farRootMb} means that near peers lacked the chunks.
+ *   <li>{@code offerWaitMs} is the time in which peers had nothing new to send.
+ *   <li>{@code frameDelayMs} is the time in which the node yielded to late frames.
+ *   <li>{@code windowWaitMs} is the time in which the link, the peers' upload limits or the node
+ *       itself set the rate.
+ *   <li>A large {@code storeMs} with a small {@code idleMs} means that the node's disk or CPU set
+ *       the rate.
+ * </ul>
+ */
 final class DownloadStatistics {
   /** Indexed by {@link PieceSelector#computeCost}. */
   final long[] bytesByCost = new long[4];

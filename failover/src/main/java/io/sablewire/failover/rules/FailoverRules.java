@@ -36,7 +36,46 @@ import java.util.Optional;
 
 /**
  * Every decision of the failover, as a function of the shard's record and one node's observation.
- * docs/failover.md explains the rules. They use no clock, and do no I/O.
+ * The rules use no clock, and do no I/O. docs/failover.md has the fault model, and defines voter
+ * and donor. A member is the primary, or one of the nodes that may stream from it.
+ *
+ * <ol>
+ *   <li>Commit. {@code synchronous_commit} is {@code remote_apply} with {@code ANY 1}, so WAL that
+ *       no standby has replayed was never acknowledged.
+ *   <li>Members. Streaming needs a slot that names both runs, and the primary creates one only for
+ *       a member. To remove a standby that has been silent for 3 s, it drops the slot, waits until
+ *       the other voter has replayed its WAL, and then updates the record.
+ *   <li>Clients. A server rejects connections to the database {@code sablewire} until it is a
+ *       voter, or a primary with a standby that has caught up.
+ *   <li>Reports. In an election each node leaves its source, finishes replay, and records its LSN.
+ *       Data that cannot become consistent, or is outside the recorded timeline history, is
+ *       reported as empty.
+ *   <li>Target. If all standby members have reported as voters, the target is their highest LSN,
+ *       provided that one still has it. Otherwise all members must report, at most one as empty,
+ *       and the target is the highest of all.
+ *   <li>Promotion. Two nodes that are not donors must have replayed to the same LSN, at or after
+ *       the target, if necessary by streaming or copying from a member. One update makes them the
+ *       primary and its voter, and reserves the timeline id. The primary is promoted once another
+ *       node has stored that record and confirmed it with an update, and until then the electing
+ *       node writes no history file. A node that all API nodes or all builders have lost leaves the
+ *       promotion to its partner.
+ *   <li>Donors. A donor reports and serves its WAL, but is not read, copied or promoted. If every
+ *       other member has lost its data, the storage fault was elsewhere, and the former primary's
+ *       mark is removed.
+ *   <li>Repair. A donor, an empty or diverged node, and one whose replay fails at one LSN for 3 s
+ *       run {@code pg_basebackup} into a second directory. The old data is kept until PostgreSQL
+ *       has opened the copy, or for good after a forced promotion. After a failed copy of the
+ *       primary, a node that is no member copies a voter. The source keeps later WAL, up to {@code
+ *       max_slot_wal_keep_size} (4 GB), until the node is a voter or for 30 minutes.
+ *   <li>Demotion. A primary stops only when the record names its successor. A node that still
+ *       reaches it cancels the election.
+ *   <li>Bootstrap. The database that {@code --bootstrap} creates counts as no data, unless both
+ *       other nodes report that they have none.
+ *   <li>Streams. A stream starts at the beginning of a segment, and so overwrites replayed WAL.
+ *       Before each connection, the agent saves that part in {@code pg_wal/SEGMENT.replayed}, while
+ *       the receiver waits on the named pipe {@code pg_service.fifo}. It writes the part back if
+ *       {@code pg_waldump} finds the source's bytes invalid.
+ * </ol>
  */
 public final class FailoverRules {
   static final int SHARD_SIZE = 3;

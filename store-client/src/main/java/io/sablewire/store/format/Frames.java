@@ -20,6 +20,17 @@ import java.util.zip.CRC32C;
  * <pre>
  * CRC-32C of the rest (4), format version (1), is compressed (1), payload length (4), payload
  * </pre>
+ *
+ * <p>The payload is a {@code LogRecord} message, which may be compressed with Zstandard, and the
+ * length is that before compression. The payload of a restart frame is the new log id (8). The
+ * record at offset N advances a replica to position N + 1.
+ *
+ * <p>Batches of up to 16 KiB share a frame, and one of up to 512 KiB has its own. A larger one, of
+ * up to 64 MiB, is sent in fragments and applied atomically with the last.
+ *
+ * <p>Every node skips the same malformed payloads and batches, and counts them. A root replaces a
+ * Kafka record that has a wrong checksum with an empty frame. On a replication stream, a wrong
+ * checksum ends the connection.
  */
 public final class Frames {
   public static final int FORMAT_VERSION = 1;

@@ -15,9 +15,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Streams an image: a tree of blocks, a footer and an {@link ImageManifest} (docs/formats.md). An
- * index entry has the last key and the address of a block of the level below. Equal names give
- * equal bytes. A failure of the output is an {@link UncheckedIOException}. Not thread-safe.
+ * Streams an image: a tree of blocks, a footer and an {@link ImageManifest}. Equal names give equal
+ * bytes. A failure of the output is an {@link UncheckedIOException}. Not thread-safe.
+ *
+ * <pre>
+ * block     entries (see BlockEncoder), their CRC-32C XOR both halves of the block's offset (4)
+ * index     a block whose entries have the last key, offset (8) and length (4) of a block below
+ * footer    a block of MAGIC (4), level count (4), the root block's offset (8) and length (4)
+ * manifest  the SHA-256 of each 256 KiB before it
+ * </pre>
  */
 public final class ImageWriter {
   /** "SWI" and the format version. */

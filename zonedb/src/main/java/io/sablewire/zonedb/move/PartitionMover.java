@@ -27,7 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
-/** Moves logical partitions between shards while they are in use. See docs/resharding.md. */
+/** Moves logical partitions between shards while they are in use. See docs/operations.md. */
 public final class PartitionMover {
   private final ZoneDatabase database;
   private final MoveListener listener;
