@@ -2,7 +2,7 @@
 
 ## Problem
 
-The docs had 50,800 words in 31 pages. Each feature had added a page, rules such as "a restarted node waits for its peers" stood on five of them, and 16 pages had figures of their own, most from old commits. The design pages were lists of cases and tuning constants, from which a reader could not learn the model.
+The docs had 50,800 words in 31 pages. Each feature had added a page, rules such as "a restarted node waits for its peers" stood on four of them, and 16 pages had figures of their own, most from old commits. The design pages were lists of cases and tuning constants, from which a reader could not learn the model.
 
 ## Options
 

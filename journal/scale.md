@@ -62,7 +62,7 @@ and 43 s. I expected a factor of 4 and got 1.3 to 1.5 at the long distances; the
 
 - The 30M latency run reported p50 820 ms, while the product's own histogram showed p99 under 91 ms.
   I blamed the generator's 38,000 polls a second and reran with `--poll-interval 10000`; it still
-  polled as much, and reported 634 ms. The cause is open, and [capacity-of-first-release.md](capacity-of-first-release.md) gives both figures.
+  polled as much, and reported 634 ms. The cause is open, and the docs of the time gave both figures.
 - On the roots, the benchmark's headline p99 was 359, 206 and 516 ms at 3, 30 and 300 nodes, against
   124, 100 and 76 ms for the canary. The differences are spikes of a few seconds that the canary and
   the API replies did not show. They may be the same polling overload, or one builder; I do not know.
