@@ -10,7 +10,7 @@ The docs had 50,800 words in 31 pages. Each feature had added a page, rules such
 | --- | --- |
 | Shorten every sentence | Not tried. The pages were already terse, and that was part of the problem |
 | Five pages, one for each part | Rejected. They would have about 5,000 words each, and released migrations name `recovery.md` and `change-log.md` in their messages |
-| **One page for each task or model, with the details beside the code** | Chosen: 22 pages and about 25,000 words, by `cat docs/*.md \| wc -w` |
+| **One page for each task or model, with the details beside the code** | Chosen: 22 pages and about 24,400 words, by `cat docs/*.md \| wc -w` |
 
 The first draft had 22,700 words, and had cut too much. A second pass over the old pages restored about 1,600 words that a user cannot get elsewhere, such as the Cloudflare operations, the overload thresholds and rare zone file syntax.
 
