@@ -14,6 +14,7 @@ import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
 import java.io.ByteArrayInputStream;
@@ -185,7 +186,7 @@ class BackupCommandsTest {
 
   private static List<String> resolveAddresses(TestCluster target, String name) {
     DnsProbe dns = new DnsProbe(target.readFile().findNode("edge-1").dnsAddress());
-    return DnsProbe.getAnswerRdata(dns.sendQuery(name, Type.A).join());
+    return DnsQueries.queryRdata(dns, name, Type.A);
   }
 
   /** The zone is large enough for a packed generation and an image. */

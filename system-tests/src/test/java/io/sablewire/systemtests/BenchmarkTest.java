@@ -14,6 +14,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,11 +22,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs short benchmarks and checks their counts, never their times. */
 final class BenchmarkTest {
+  /** Not the shared one, whose other tests would get 429s and late builds under these loads. */
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.start("--small");
+
   @TempDir Path directory;
 
   @Test
   void headlineTimesEveryStream() throws IOException, InterruptedException {
-    // Other tests change the shared cluster on purpose, so the run reads back but skips verify.
     JsonNode report =
         runBenchmark(
             "headline",
@@ -34,7 +37,7 @@ final class BenchmarkTest {
             "--burst-size=200",
             "--duration=3",
             "--no-verify",
-            "--cluster=" + TestCluster.getSharedSmall().getDirectory());
+            "--cluster=" + CLUSTER.getDirectory());
     for (String stream :
         List.of("edits", "settings", "neighbor_edits", "giant_edits", "giant_settings")) {
       assertThat(report.at("/latencies/" + stream + "/count").asInt()).as(stream).isPositive();
@@ -61,7 +64,7 @@ final class BenchmarkTest {
             "--importers=1",
             "--duration=8",
             "--no-verify",
-            "--cluster=" + TestCluster.getSharedSmall().getDirectory());
+            "--cluster=" + CLUSTER.getDirectory());
     for (String stream :
         List.of(
             "addresses",
@@ -86,7 +89,7 @@ final class BenchmarkTest {
             "--duration=1",
             "--import-records=100",
             "--no-verify",
-            "--cluster=" + TestCluster.getSharedSmall().getDirectory());
+            "--cluster=" + CLUSTER.getDirectory());
     for (String load : List.of("large_names", "many_accounts", "many_zones", "rebuilds")) {
       assertThat(report.at("/results/" + load + "_served_per_s").asDouble()).as(load).isPositive();
     }

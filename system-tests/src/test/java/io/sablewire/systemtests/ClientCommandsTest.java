@@ -11,6 +11,7 @@ import io.sablewire.launcher.node.Commands;
 import io.sablewire.launcher.node.Installation;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -307,10 +308,8 @@ final class ClientCommandsTest {
   }
 
   private List<String> queryAddresses(String label) {
-    DnsProbe probe =
-        new DnsProbe(
-            cluster.readFile().findNodes(Role.EDGE).getFirst().dnsAddress(), TestCluster.TIMEOUT);
-    return DnsProbe.getAnswerRdata(probe.sendQuery(label + "." + domain, Type.A).join());
+    DnsProbe probe = new DnsProbe(cluster.readFile().findNodes(Role.EDGE).getFirst().dnsAddress());
+    return DnsQueries.queryRdata(probe, label + "." + domain, Type.A);
   }
 
   /** Returns the first JSON value that the command prints. */

@@ -19,6 +19,7 @@ import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.store.StoreClient;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
 import io.sablewire.zonedb.query.RevocationKeys;
@@ -306,6 +307,6 @@ class DataLossRecoveryTest {
   }
 
   private List<String> resolveAddresses(String name) {
-    return DnsProbe.getAnswerRdata(dns.sendQuery(name, Type.A).join());
+    return DnsQueries.queryRdata(dns, name, Type.A);
   }
 }

@@ -18,7 +18,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
@@ -66,6 +68,11 @@ class DegradedBrokerTest {
       for (String broker : brokers) {
         fifos.add(createFifo(cluster, broker));
       }
+      // A real stall of one disk may have caused an isolation before the fault.
+      Map<String, Integer> logLengths = new HashMap<>();
+      for (String broker : brokers) {
+        logLengths.put(broker, cluster.readLog(broker).length());
+      }
       for (Path fifo : fifos) {
         blockDiskProbe(fifo);
       }
@@ -77,7 +84,8 @@ class DegradedBrokerTest {
       assertEditsFlow(cluster, () -> {});
       do {
         for (String broker : brokers) {
-          assertThat(cluster.readLog(broker)).doesNotContain("Refused all connections");
+          assertThat(cluster.readLog(broker).substring(logLengths.get(broker)))
+              .doesNotContain("Refused all connections");
         }
         Thread.sleep(Duration.ofMillis(200));
       } while (stopwatch.elapsed().compareTo(Duration.ofMinutes(1)) < 0);

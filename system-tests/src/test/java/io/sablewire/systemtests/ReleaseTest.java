@@ -15,6 +15,7 @@ import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.Commands;
 import io.sablewire.launcher.node.Installation;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
 import java.io.File;
@@ -83,7 +84,8 @@ class ReleaseTest {
         .singleElement()
         .asString()
         .endsWith("192.0.2.2");
-    assertThat(dns.sendQuery("deleted.test", Type.MX).join().getRcode()).isEqualTo(Rcode.REFUSED);
+    assertThat(DnsQueries.sendQuery(dns, "deleted.test", Type.MX).getRcode())
+        .isEqualTo(Rcode.REFUSED);
     cluster.assertVerified();
     assertUsage(1, 9);
 
@@ -129,7 +131,7 @@ class ReleaseTest {
     DnsProbe dns = new DnsProbe(cluster.readFile().findNode("edge-1").dnsAddress());
     dns.waitUntil("www.release.test", Type.A, reply -> reply.getRcode() == Rcode.NOERROR, TIMEOUT);
     for (String name : List.of("h100.swept.test", "h399.swept.test")) {
-      assertThat(dns.sendQuery(name, Type.A).join().getRcode()).isEqualTo(Rcode.SERVFAIL);
+      assertThat(DnsQueries.sendQuery(dns, name, Type.A).getRcode()).isEqualTo(Rcode.SERVFAIL);
     }
     runRelease("local", "start", "builder-1");
     dns.waitUntil("h100.swept.test", Type.A, reply -> reply.getRcode() != Rcode.SERVFAIL, TIMEOUT);
@@ -174,7 +176,7 @@ class ReleaseTest {
   }
 
   private static List<String> resolveRecords(DnsProbe dns, String name, int type) {
-    return dns.sendQuery(name, type).join().getSection(Section.ANSWER).stream()
+    return DnsQueries.sendQuery(dns, name, type).getSection(Section.ANSWER).stream()
         .map(record -> record.getTTL() + " " + record.rdataToString())
         .toList();
   }

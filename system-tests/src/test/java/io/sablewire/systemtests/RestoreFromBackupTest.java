@@ -8,6 +8,7 @@ import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ClientOptions;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +85,6 @@ class RestoreFromBackupTest {
   }
 
   private List<String> resolveAddresses(String name) {
-    return DnsProbe.getAnswerRdata(dns.sendQuery(name, Type.A).join());
+    return DnsQueries.queryRdata(dns, name, Type.A);
   }
 }

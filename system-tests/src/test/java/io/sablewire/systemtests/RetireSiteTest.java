@@ -9,6 +9,7 @@ import io.sablewire.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -96,9 +97,9 @@ final class RetireSiteTest {
 
   private static boolean hasStoredSite(TestCluster cluster, String root, String siteName)
       throws IOException {
-    return Files.readString(
-            cluster.getDataDirectory(root).resolve("sites"), StandardCharsets.ISO_8859_1)
-        .contains(siteName);
+    Path file = cluster.getDataDirectory(root).resolve("sites");
+    return Files.exists(file)
+        && Files.readString(file, StandardCharsets.ISO_8859_1).contains(siteName);
   }
 
   private static List<Double> listServingSites(TestCluster cluster) {

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.net.HostAndPort;
 import io.sablewire.cli.client.ApiClient;
+import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
 import java.nio.file.Files;
@@ -78,12 +79,8 @@ class StandardClientsTest {
   }
 
   private String runDig(String transport) throws Exception {
-    HostAndPort server = HostAndPort.fromString(file.findNode("edge-1").dnsAddress());
-    return CommandResult.runProgram(
-            List.of(
-                "dig", "@" + server.getHost(), "-p" + server.getPort(), transport, "www." + domain),
-            "")
-        .requireOutput();
+    return DnsQueries.runDig(
+        DnsProbe.parseAddress(file.findNode("edge-1").dnsAddress()), transport, "www." + domain);
   }
 
   private String runKcat(String mode, String option, String input) throws Exception {

@@ -10,6 +10,7 @@ import io.sablewire.cli.client.ClientOptions;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.launcher.node.Commands;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
 import java.nio.file.Path;
@@ -137,6 +138,6 @@ class VersionSkipTest {
   }
 
   private List<String> resolveAddresses(String name) {
-    return DnsProbe.getAnswerRdata(dns.sendQuery(name, Type.A).join());
+    return DnsQueries.queryRdata(dns, name, Type.A);
   }
 }

@@ -13,6 +13,7 @@ import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.PortRange;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.ByteArrayInputStream;
@@ -61,7 +62,7 @@ class AliasTest {
     api = cluster.createApiClient();
     operator = RawClient.createOperator(cluster, 0);
     edgeAddress = cluster.readFile().findNodes(Role.EDGE).getFirst().dnsAddress();
-    edge = new DnsProbe(edgeAddress, TestCluster.TIMEOUT);
+    edge = new DnsProbe(edgeAddress);
   }
 
   @Test
@@ -134,7 +135,11 @@ class AliasTest {
                   IntStream.range(0, 100).mapToObj(i -> "11.0.1." + i).toArray(String[]::new));
               editRRsets(zone, formatRRset(label + ".~", "ALIAS", label + ".example."));
               assertThat(resolver.countQueries(label + ".example.")).isZero();
-              Message reply = edge.sendQuery(label + "." + zone.name(), Type.A).join();
+              // No retransmission, which would find the target in the cache.
+              Message reply =
+                  new DnsProbe(edgeAddress, TestCluster.TIMEOUT)
+                      .sendQuery(label + "." + zone.name(), Type.A)
+                      .join();
               return reply.getSection(Section.ANSWER).size() == 100;
             });
   }
@@ -183,7 +188,7 @@ class AliasTest {
             .formatted(other.name()));
     assertThat(cluster.getDataDirectory("edge-1").resolve("images")).isNotEmptyDirectory();
     waitUntilAnswer(zone.name(), Type.A, "11.0.0.3");
-    assertThat(edge.sendQuery(zone.name(), Type.A).join().getSection(Section.ANSWER))
+    assertThat(DnsQueries.sendQuery(edge, zone.name(), Type.A).getSection(Section.ANSWER))
         .extracting(Record::getTTL)
         .containsExactly(100L);
     waitUntilAnswer("route53." + zone.name(), Type.A, "192.0.2.7");

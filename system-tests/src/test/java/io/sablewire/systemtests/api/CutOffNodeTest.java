@@ -9,6 +9,7 @@ import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.ClientOptions;
 import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.InTestNetwork;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestPartitions;
@@ -47,7 +48,7 @@ class CutOffNodeTest {
                     .firstValue("Retry-After"))
             .hasValue("1");
         DnsProbe listener = new DnsProbe(cluster.readFile().findNode("api-1").dnsUpdateAddress());
-        assertThat(listener.sendQuery("cut.test", Type.SOA).join().getRcode())
+        assertThat(DnsQueries.sendQuery(listener, "cut.test", Type.SOA).getRcode())
             .isEqualTo(Rcode.SERVFAIL);
         // Closed or refused, and not left to the node's write timeout.
         assertThat(write.handle((reply, _) -> reply == null ? "closed" : reply.body()).join())

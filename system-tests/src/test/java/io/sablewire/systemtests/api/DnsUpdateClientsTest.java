@@ -49,7 +49,7 @@ class DnsUpdateClientsTest {
             ("REQUESTS_CA_BUNDLE=certificate.pem certbot certonly --server https://127.0.0.1:%d/dir"
                     + " -n --agree-tos --register-unsafely-without-email --config-dir config"
                     + " --work-dir work --logs-dir logs --dns-rfc2136 --dns-rfc2136-credentials"
-                    + " rfc2136.ini --dns-rfc2136-propagation-seconds 5 -d %s -d *.%2$s")
+                    + " rfc2136.ini --dns-rfc2136-propagation-seconds 15 -d %s -d *.%2$s")
                 .formatted(ports.getBasePort(), zone.name()));
       } finally {
         pebble.destroyForcibly().waitFor();
@@ -76,7 +76,7 @@ class DnsUpdateClientsTest {
       try {
         runCommand(
             ("LEGO_CA_CERTIFICATES=certificate.pem RFC2136_NAMESERVER=%s:%d RFC2136_TSIG_KEY=%s"
-                    + " RFC2136_TSIG_SECRET=%s RFC2136_TSIG_ALGORITHM=hmac-sha256. RFC2136_POLLING_INTERVAL=5"
+                    + " RFC2136_TSIG_SECRET=%s RFC2136_TSIG_ALGORITHM=hmac-sha256. RFC2136_POLLING_INTERVAL=15"
                     + " lego --server https://127.0.0.1:%d/dir --accept-tos --email a@example.test --path lego"
                     + " --dns rfc2136 --dns.resolvers %s --dns.disable-cp -d %s run")
                 .formatted(

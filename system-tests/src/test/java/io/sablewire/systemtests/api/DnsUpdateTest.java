@@ -7,11 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.Socket;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -315,13 +313,7 @@ class DnsUpdateTest {
   }
 
   private Message exchangeOverTcp(byte[] wire) throws IOException {
-    try (Socket socket = new Socket(target.getHost(), target.address().getPort())) {
-      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-      output.writeShort(wire.length);
-      output.write(wire);
-      DataInputStream input = new DataInputStream(socket.getInputStream());
-      return new Message(input.readNBytes(input.readUnsignedShort()));
-    }
+    return DnsQueries.exchangeOverTcp(target.address(), wire);
   }
 
   private void assertZoneUnchanged() {

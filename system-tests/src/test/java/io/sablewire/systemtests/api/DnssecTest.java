@@ -15,6 +15,7 @@ import io.sablewire.core.KnownBug;
 import io.sablewire.edge.dns.RandomZone;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.runtime.SecretCipher;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.PortRange;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
@@ -131,7 +132,7 @@ class DnssecTest {
       validators.assertSecure("A".repeat(labelBytes) + suffix, Type.A);
     }
     assertThat(Name.fromString("A".repeat(43) + suffix).length()).isEqualTo((short) 255);
-    assertThat(edge.sendQuery("absent." + zone.name(), Type.A).join().getRcode())
+    assertThat(DnsQueries.sendQuery(edge, "absent." + zone.name(), Type.A).getRcode())
         .isEqualTo(Rcode.NXDOMAIN);
 
     Zone undelegated = createZone("undelegated." + PARENT, Map.of());
@@ -182,7 +183,7 @@ class DnssecTest {
       for (int count = 0; count < 20; count++) {
         String name = RandomZone.generateName(random) + "." + zone.name();
         int type = RandomZone.QUERY_TYPES.get(random.nextInt(RandomZone.QUERY_TYPES.size()));
-        if (isResolvable(edge.sendQuery(name, type).join(), type)) {
+        if (isResolvable(DnsQueries.sendQuery(edge, name, type), type)) {
           validators.assertSecure(name, type);
         }
       }
@@ -210,7 +211,8 @@ class DnssecTest {
 
     cluster.runSablewire("dnssec", "rollover", zone.name(), "zsk").requireOutput();
     operator.send("POST", zone.getPath() + "/rollover", "{'key':'ksk'}").expectStatus(409);
-    validateUntil(zone, "zsk_retiring");
+    // The first state lasts 2.5 s, which one round of validation can exceed.
+    validateUntil(zone, "zsk_retiring", "signed");
     // The test's only move takes every zone to the other shard.
     cluster.runSablewire("shards", "move", "0-255", "--to=1").requireOutput();
     validateUntil(zone, "signed");
@@ -226,8 +228,7 @@ class DnssecTest {
         .doesNotContainAnyElementsOf(firstKeys);
 
     cluster.runSablewire("dnssec", "disable", zone.name(), "--wait").requireOutput();
-    assertThat(DnsProbe.getAnswerRdata(edge.sendQuery(zone.name(), Type.CDS).join()))
-        .containsExactly("0 0 0 00");
+    assertThat(DnsQueries.queryRdata(edge, zone.name(), Type.CDS)).containsExactly("0 0 0 00");
     operator.send("POST", zone.getPath() + "/confirm-ds", "{'ds':[]}").expectStatus(409);
     validateUntil(zone, "awaiting_ds_removal");
     waitUntilInSync(
@@ -239,19 +240,19 @@ class DnssecTest {
     } while (!keys.get("state").asText().equals("off"));
     waitUntilInSync(zone, keys.get("version").asLong());
     validators.assertInsecure("www." + zone.name(), Type.MX);
-    assertThat(edge.sendQuery(zone.name(), Type.DNSKEY).join().getSection(Section.ANSWER))
+    assertThat(DnsQueries.sendQuery(edge, zone.name(), Type.DNSKEY).getSection(Section.ANSWER))
         .isEmpty();
     cluster.assertVerified();
   }
 
   /** Each round asks for a new name, whose signature no cache has. */
-  private void validateUntil(Zone zone, String state) {
+  private void validateUntil(Zone zone, String... states) {
     await()
         .atMost(TestCluster.TIMEOUT)
         .pollInterval(Duration.ofMillis(20))
         .until(
             () -> {
-              boolean isReached = readKeys(zone).get("state").asText().equals(state);
+              boolean isReached = List.of(states).contains(readKeys(zone).get("state").asText());
               validators.assertSecure("www." + zone.name(), Type.A);
               validators.assertSecure("n%d.%s".formatted(System.nanoTime(), zone.name()), Type.A);
               return isReached;
@@ -344,11 +345,12 @@ class DnssecTest {
             DnsProbe.parseAddress(
                 cluster.readFile().findNodes(Role.API).getFirst().dnsUpdateAddress()));
     resolver.setTCP(true);
+    resolver.setTimeout(TestCluster.TIMEOUT);
     resolver.setTSIGKey(
         new TSIG(TSIG.HMAC_SHA256, key.get("name").asText(), key.get("secret").asText()));
     Message query = DnsProbe.createQuery(zone.name(), Type.IXFR);
     query.addRecord(
-        edge.sendQuery(zone.name(), Type.SOA).join().getSection(Section.ANSWER).getFirst(),
+        DnsQueries.sendQuery(edge, zone.name(), Type.SOA).getSection(Section.ANSWER).getFirst(),
         Section.AUTHORITY);
     return resolver.send(query);
   }

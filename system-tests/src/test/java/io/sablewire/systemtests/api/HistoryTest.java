@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.api.RawClient.Reply;
 import io.sablewire.systemtests.api.RawClient.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -120,7 +121,7 @@ class HistoryTest {
 
     OPERATOR.waitUntilInSync(zone, reply);
     DnsProbe dns = new DnsProbe(CLUSTER.readFile().findNode("edge-1").dnsAddress());
-    assertThat(DnsProbe.getAnswerRdata(dns.sendQuery("www." + zone.name(), Type.A).join()))
+    assertThat(DnsQueries.queryRdata(dns, "www." + zone.name(), Type.A))
         .containsExactly("192.0.2.1");
     setAddress("www", "192.0.2.3");
     assertThat(revertZone(version, "", "Idempotency-Key", "first").expectStatus(200))

@@ -8,6 +8,7 @@ import com.google.common.collect.ObjectArrays;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.api.RawClient.Reply;
 import io.sablewire.systemtests.api.RawClient.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.job.StagingStore;
@@ -177,6 +178,6 @@ class ImportJobsTest {
 
   private List<String> resolveAddresses(String label) {
     DnsProbe dns = new DnsProbe(cluster.readFile().findNode("edge-1").dnsAddress());
-    return DnsProbe.getAnswerRdata(dns.sendQuery(label + "." + zone.name(), Type.A).join());
+    return DnsQueries.queryRdata(dns, label + "." + zone.name(), Type.A);
   }
 }

@@ -13,7 +13,7 @@ import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.api.SecondaryServer.Software;
-import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestShard;
 import java.net.DatagramPacket;
@@ -30,13 +30,15 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Opcode;
+import org.xbill.DNS.SOARecord;
+import org.xbill.DNS.Section;
+import org.xbill.DNS.Type;
 
 /** Serials, AXFR, IXFR and NOTIFY, with dig and with real secondaries on loopback. */
 class OutgoingTransferTest {
@@ -303,7 +305,8 @@ class OutgoingTransferTest {
       assertThat(serial).isGreaterThan(2);
       for (SecondaryServer secondary : List.of(bind, knot)) {
         waitForSerial(secondary, followed, serial);
-        assertThat(runDig(secondary.getAddress(), name, "+short")).isEqualTo("192.0.2.7\n");
+        assertThat(DnsQueries.runDig(secondary.getAddress(), name, "+short"))
+            .isEqualTo("192.0.2.7\n");
       }
     }
   }
@@ -331,7 +334,8 @@ class OutgoingTransferTest {
 
   private void waitUntilEqual(SecondaryServer secondary) throws Exception {
     waitForSerial(secondary, zone, readSerial(target.address(), zone));
-    List<String> copy = parseRecords(runDig(secondary.getAddress(), zone.name(), "AXFR"));
+    List<String> copy =
+        parseRecords(DnsQueries.runDig(secondary.getAddress(), zone.name(), "AXFR"));
     assertThat(copy.stream().sorted()).isEqualTo(readTransfer("AXFR").stream().sorted().toList());
   }
 
@@ -347,15 +351,13 @@ class OutgoingTransferTest {
   }
 
   /** Returns -1 if the server has no SOA for the zone. */
-  private static long readSerial(InetSocketAddress server, TestZone zone) throws Exception {
-    String[] fields = runDig(server, zone.name(), "SOA", "+short").strip().split(" ", -1);
-    return fields.length == 7 ? Long.parseLong(fields[2]) : -1;
-  }
-
-  private static String runDig(InetSocketAddress server, String... arguments) throws Exception {
-    Stream<String> prefix = Stream.of("dig", "@127.0.0.1", "-p" + server.getPort());
-    return CommandResult.runProgram(Stream.concat(prefix, Stream.of(arguments)).toList(), "")
-        .output();
+  private static long readSerial(InetSocketAddress server, TestZone zone) {
+    return DnsQueries.sendQuery(new DnsProbe(server), zone.name(), Type.SOA)
+        .getSection(Section.ANSWER)
+        .stream()
+        .mapToLong(record -> ((SOARecord) record).getSerial())
+        .findFirst()
+        .orElse(-1);
   }
 
   private List<String> readTransfer(String type) throws Exception {

@@ -16,6 +16,7 @@ import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.api.SecondaryServer.Software;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.PortRange;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.ByteArrayInputStream;
@@ -43,13 +44,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.xbill.DNS.ExtendedFlags;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Record;
 import org.xbill.DNS.Section;
-import org.xbill.DNS.SimpleResolver;
 import org.xbill.DNS.Type;
 
 /** Zones from dnssec-signzone, against BIND's answers for the same file and two validators. */
@@ -389,12 +388,9 @@ class PresignedZoneTest {
   }
 
   private static Message sendQuery(int port, String queryName, int type) throws IOException {
-    SimpleResolver resolver =
-        new SimpleResolver(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
-    resolver.setEDNS(0, 1232, ExtendedFlags.DO);
-    resolver.setTCP(true);
-    resolver.setTimeout(TestCluster.TIMEOUT);
-    return resolver.send(DnsProbe.createQuery(queryName, type));
+    return DnsQueries.sendDnssecQuery(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        DnsProbe.createQuery(queryName, type));
   }
 
   /** Every fiftieth delegation is signed. */

@@ -1,13 +1,17 @@
 package io.sablewire.systemtests.api;
 
+import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.api.SecondaryServer.Software;
 import io.sablewire.systemtests.harness.PortRange;
+import io.sablewire.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Type;
 
 /**
  * BIND or Knot DNS as the primary of one zone on a loopback port. It sends only to one listener.
@@ -37,6 +41,8 @@ final class PrimaryServer implements AutoCloseable {
       server:
         listen: 127.0.0.1@%2$d
         rundir: "%1$s"
+        tcp-io-timeout: 60000
+        tcp-remote-io-timeout: 60000
         udp-workers: 1
         tcp-workers: 2
         background-workers: 2
@@ -68,6 +74,7 @@ final class PrimaryServer implements AutoCloseable {
   private final String zoneName;
   private final Process process;
 
+  /** Returns once the server has loaded the zone. */
   PrimaryServer(Software software, Path directory, String zoneName, String zoneFile, int notifyPort)
       throws IOException {
     this.zoneName = zoneName;
@@ -76,6 +83,14 @@ final class PrimaryServer implements AutoCloseable {
         (software == Software.BIND ? BIND_CONFIGURATION : KNOT_CONFIGURATION)
             .formatted(directory, getPort(), KEY_NAME, SECRET, zoneName, notifyPort);
     process = software.startProcess(directory, configuration);
+    try {
+      new DnsProbe(createClient().address())
+          .waitUntil(
+              zoneName, Type.SOA, reply -> reply.getRcode() == Rcode.NOERROR, TestCluster.TIMEOUT);
+    } catch (IllegalStateException e) {
+      close();
+      throw new IOException(Files.readString(directory.resolve("server.log")), e);
+    }
   }
 
   int getPort() {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.api.RawClient.Reply;
 import io.sablewire.systemtests.api.RawClient.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -211,6 +212,6 @@ class RollbackTest {
   }
 
   private List<String> resolveAddresses(String label) {
-    return DnsProbe.getAnswerRdata(dns.sendQuery(label + "." + zone.name(), Type.A).join());
+    return DnsQueries.queryRdata(dns, label + "." + zone.name(), Type.A);
   }
 }

@@ -3,6 +3,8 @@ package io.sablewire.systemtests.api;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sablewire.cli.client.DnsProbe;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.PortRange;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -11,8 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.xbill.DNS.Type;
 
-/** BIND or Knot DNS as a secondary on a loopback port, with its default limits and workers. */
+/** BIND or Knot DNS as a secondary on a loopback port, with its default quotas and workers. */
 final class SecondaryServer implements AutoCloseable {
   enum Software {
     BIND,
@@ -48,7 +51,10 @@ final class SecondaryServer implements AutoCloseable {
     return "127.0.0.1:" + ports.getBasePort();
   }
 
-  /** Starts to follow {@code zoneNames}. {@code key} has the members of a new TSIG key. */
+  /**
+   * Starts to follow {@code zoneNames}, and returns once the port is open. {@code key} has the
+   * members of a new TSIG key.
+   */
   void startServer(List<InetSocketAddress> primaries, JsonNode key, List<String> zoneNames)
       throws IOException {
     String configuration =
@@ -57,6 +63,7 @@ final class SecondaryServer implements AutoCloseable {
           case KNOT -> formatKnotConfiguration(primaries, key, zoneNames);
         };
     process = software.startProcess(directory, configuration);
+    DnsQueries.sendQuery(new DnsProbe(getAddress()), zoneNames.getFirst(), Type.SOA);
   }
 
   /** Without recursion, validation and NOTIFY, BIND sends only to its primaries. */
@@ -97,6 +104,8 @@ final class SecondaryServer implements AutoCloseable {
     return """
         server:
           listen: 127.0.0.1@%d
+          tcp-io-timeout: 60000
+          tcp-remote-io-timeout: 60000
           rundir: "%2$s"
         database:
           storage: "%2$s"

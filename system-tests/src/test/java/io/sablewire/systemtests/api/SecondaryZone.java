@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.time.Duration;
 import java.util.List;
@@ -95,8 +96,7 @@ record SecondaryZone(RawClient operator, TestZone zone, DnsProbe edge) {
     return DnsProbe.getAnswerRdata(sendQuery(name, type));
   }
 
-  /** Returns the first response, and repeats the query only after a timeout. */
   Message sendQuery(String name, int type) {
-    return edge.waitUntil(name.replace("~", zone.name()), type, _ -> true, TestCluster.TIMEOUT);
+    return DnsQueries.sendQuery(edge, name.replace("~", zone.name()), type);
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.core.dnssec.ZoneKey;
 import io.sablewire.launcher.node.Role;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
 import java.io.IOException;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.xbill.DNS.DNSKEYRecord;
 import org.xbill.DNS.DNSSEC;
-import org.xbill.DNS.ExtendedFlags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Name;
 import org.xbill.DNS.RRset;
@@ -110,13 +110,9 @@ class SecretsAtRestTest {
   }
 
   private static Message querySigned(TestCluster target, int type) throws IOException {
-    SimpleResolver resolver =
-        new SimpleResolver(
-            DnsProbe.parseAddress(target.readFile().findNodes(Role.EDGE).getFirst().dnsAddress()));
-    resolver.setEDNS(0, 1232, ExtendedFlags.DO);
-    resolver.setTCP(true);
-    resolver.setTimeout(TestCluster.TIMEOUT);
-    return resolver.send(DnsProbe.createQuery("shop.test.", type));
+    return DnsQueries.sendDnssecQuery(
+        DnsProbe.parseAddress(target.readFile().findNodes(Role.EDGE).getFirst().dnsAddress()),
+        DnsProbe.createQuery("shop.test.", type));
   }
 
   private static int sendUpdate(TestCluster target, TSIG key) throws IOException {

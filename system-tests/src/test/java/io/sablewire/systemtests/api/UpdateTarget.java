@@ -5,6 +5,7 @@ import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -61,9 +62,6 @@ record UpdateTarget(
   }
 
   String runDig(String... arguments) throws Exception {
-    Stream<String> prefix =
-        Stream.of("dig", "@" + getHost(), "-p" + address.getPort(), "+timeout=120");
-    return CommandResult.runProgram(Stream.concat(prefix, Stream.of(arguments)).toList(), "")
-        .output();
+    return DnsQueries.runDig(address, arguments);
   }
 }

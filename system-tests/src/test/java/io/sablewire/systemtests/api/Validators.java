@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import io.sablewire.systemtests.harness.CommandResult;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.PortRange;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -15,13 +17,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.xbill.DNS.DClass;
-import org.xbill.DNS.ExtendedFlags;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Name;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Record;
-import org.xbill.DNS.SimpleResolver;
 import org.xbill.DNS.Type;
 
 /** Unbound and delv with one trust anchor. Both send every query to one edge node on loopback. */
@@ -73,6 +73,12 @@ final class Validators implements AutoCloseable {
             server:
               interface: 127.0.0.1@%d
               outgoing-interface: 127.0.0.1
+              # Lower ports may be reserved for the nodes of other tests.
+              outgoing-port-avoid: 0-32767
+              # With the defaults, an edge node's pause of two seconds causes SERVFAIL.
+              infra-cache-min-rtt: 5000
+              unknown-server-time-limit: 5000
+              tcp-auth-query-timeout: 60000
               do-ip6: no
               do-not-query-localhost: no
             %s
@@ -113,13 +119,8 @@ final class Validators implements AutoCloseable {
   }
 
   Message queryUnbound(String name, int type) throws IOException {
-    SimpleResolver resolver =
-        new SimpleResolver(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort()));
-    resolver.setEDNS(0, 1232, ExtendedFlags.DO);
-    resolver.setTCP(true);
-    resolver.setTimeout(TestCluster.TIMEOUT);
-    return resolver.send(
+    return DnsQueries.sendDnssecQuery(
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getBasePort()),
         Message.newQuery(Record.newRecord(Name.fromString(name), type, DClass.IN)));
   }
 
@@ -150,18 +151,24 @@ final class Validators implements AutoCloseable {
   }
 
   private String runDelv(String name, int type) throws IOException, InterruptedException {
-    CommandResult result =
-        CommandResult.runProgram(
-            List.of(
-                "delv",
-                "@127.0.0.1",
-                "-p" + edgePort,
-                "-a" + directory.resolve("anchors.conf"),
-                "+root=" + anchorName,
-                "-q" + name,
-                "-t" + Type.string(type)),
-            "");
-    return result.output() + result.errors();
+    List<String> command =
+        List.of(
+            "delv",
+            "@127.0.0.1",
+            "-p" + edgePort,
+            "-a" + directory.resolve("anchors.conf"),
+            "+root=" + anchorName,
+            "-q" + name,
+            "-t" + Type.string(type));
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    String output;
+    // delv has no option for its timeout.
+    do {
+      CommandResult result = CommandResult.runProgram(command, "");
+      output = result.output() + result.errors();
+    } while (output.contains("timed out")
+        && stopwatch.elapsed().compareTo(TestCluster.TIMEOUT) < 0);
+    return output;
   }
 
   private String readLog() throws IOException {

@@ -11,6 +11,7 @@ import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -41,10 +42,8 @@ class ZoneApiTest {
     assertThat(saved.get("version").asLong()).isEqualTo(2);
     assertThat(status.toString())
         .contains("\"edges_in_sync\":1,\"edges_total\":1,\"edges_unreachable\":0");
-    DnsProbe edge =
-        new DnsProbe(
-            CLUSTER.readFile().findNodes(Role.EDGE).getFirst().dnsAddress(), TestCluster.TIMEOUT);
-    assertThat(DnsProbe.getAnswerRdata(edge.sendQuery("www." + zone.name(), Type.A).join()))
+    DnsProbe edge = new DnsProbe(CLUSTER.readFile().findNodes(Role.EDGE).getFirst().dnsAddress());
+    assertThat(DnsQueries.queryRdata(edge, "www." + zone.name(), Type.A))
         .containsExactlyInAnyOrder("192.0.2.1", "192.0.2.2");
     assertThat(OPERATOR.listRRsets(zone)).containsExactly("www.~ 300 A 192.0.2.1,192.0.2.2");
     assertThat(OPERATOR.get(zone.getPath()).body().at("/build/state").asText())

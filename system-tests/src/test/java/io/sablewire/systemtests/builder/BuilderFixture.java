@@ -17,6 +17,7 @@ import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.Token;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreTransport;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.zonedb.ZoneDatabase;
 import java.io.ByteArrayInputStream;
@@ -114,9 +115,8 @@ final class BuilderFixture implements AutoCloseable {
   }
 
   List<String> queryAddresses(TestZone zone, String label) {
-    DnsProbe probe =
-        new DnsProbe(cluster.readFile().findNode("edge-1").dnsAddress(), TestCluster.TIMEOUT);
-    return DnsProbe.getAnswerRdata(probe.sendQuery(zone.qualify(label), Type.A).join());
+    DnsProbe probe = new DnsProbe(cluster.readFile().findNode("edge-1").dnsAddress());
+    return DnsQueries.queryRdata(probe, zone.qualify(label), Type.A);
   }
 
   DomainState readState(TestZone zone) {

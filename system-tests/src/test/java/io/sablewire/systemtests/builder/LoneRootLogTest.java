@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,8 +46,7 @@ class LoneRootLogTest {
   }
 
   private static Message sendQuery(TestCluster cluster, TestZone zone) {
-    return new DnsProbe(cluster.readFile().findNode(ROOT).dnsAddress(), TestCluster.TIMEOUT)
-        .sendQuery(zone.qualify("www"), Type.A)
-        .join();
+    return DnsQueries.sendQuery(
+        new DnsProbe(cluster.readFile().findNode(ROOT).dnsAddress()), zone.qualify("www"), Type.A);
   }
 }

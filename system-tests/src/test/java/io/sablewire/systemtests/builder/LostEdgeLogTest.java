@@ -12,6 +12,7 @@ import io.sablewire.store.KafkaLogWriter;
 import io.sablewire.store.proto.LogFormat.DigestRequest;
 import io.sablewire.store.proto.LogFormat.LogRecord;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -150,9 +151,8 @@ class LostEdgeLogTest {
   }
 
   private static Message sendQuery(String node, String name) {
-    return new DnsProbe(cluster.readFile().findNode(node).dnsAddress(), TestCluster.TIMEOUT)
-        .sendQuery(name, Type.A)
-        .join();
+    return DnsQueries.sendQuery(
+        new DnsProbe(cluster.readFile().findNode(node).dnsAddress()), name, Type.A);
   }
 
   private void writeServedAddress() {

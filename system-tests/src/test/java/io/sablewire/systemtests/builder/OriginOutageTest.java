@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,7 +215,7 @@ final class OriginOutageTest {
   }
 
   private Message sendQuery(String name, String label) {
-    return createProbe(name).waitUntil(zone.qualify(label), Type.A, _ -> true, TestCluster.TIMEOUT);
+    return DnsQueries.sendQuery(createProbe(name), zone.qualify(label), Type.A);
   }
 
   private DnsProbe createProbe(String name) {

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
 import io.sablewire.systemtests.harness.BlockedImages;
-import io.sablewire.systemtests.harness.TestCluster;
+import io.sablewire.systemtests.harness.DnsQueries;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.xbill.DNS.Type;
@@ -44,8 +44,7 @@ final class PinnedStatusTest {
   }
 
   private static List<String> queryRelay(BuilderFixture fixture, TestZone zone) {
-    DnsProbe probe =
-        new DnsProbe(fixture.cluster.readFile().findNode(RELAY).dnsAddress(), TestCluster.TIMEOUT);
-    return DnsProbe.getAnswerRdata(probe.sendQuery(zone.qualify(formatHost(1)), Type.A).join());
+    DnsProbe probe = new DnsProbe(fixture.cluster.readFile().findNode(RELAY).dnsAddress());
+    return DnsQueries.queryRdata(probe, zone.qualify(formatHost(1)), Type.A);
   }
 }

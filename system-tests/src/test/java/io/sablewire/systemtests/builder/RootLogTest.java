@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.EditLoad;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Files;
@@ -189,9 +190,8 @@ class RootLogTest {
   }
 
   private static Message sendQuery(String node) {
-    return new DnsProbe(cluster.readFile().findNode(node).dnsAddress(), TestCluster.TIMEOUT)
-        .sendQuery(zone.qualify("www"), Type.A)
-        .join();
+    return DnsQueries.sendQuery(
+        new DnsProbe(cluster.readFile().findNode(node).dnsAddress()), zone.qualify("www"), Type.A);
   }
 
   private static void writeAddress(String address) {

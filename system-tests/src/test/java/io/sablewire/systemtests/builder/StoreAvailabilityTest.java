@@ -10,6 +10,7 @@ import io.sablewire.core.store.DomainState;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.runtime.KafkaTopics;
 import io.sablewire.systemtests.builder.BuilderFixture.TestZone;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.util.List;
@@ -107,9 +108,9 @@ class StoreAvailabilityTest {
     }
     fixture.cluster.startNodeWithoutWaiting("edge-1");
     awaitCondition().ignoreExceptions().until(() -> fixture.readState(large).batchId() == 0);
-    DnsProbe probe = new DnsProbe(file.findNode("edge-1").dnsAddress(), TestCluster.TIMEOUT);
+    DnsProbe probe = new DnsProbe(file.findNode("edge-1").dnsAddress());
     Callable<Integer> queryRcode =
-        () -> probe.sendQuery(large.qualify(formatHost(24_999)), Type.A).join().getRcode();
+        () -> DnsQueries.sendQuery(probe, large.qualify(formatHost(24_999)), Type.A).getRcode();
     assertThat(queryRcode.call()).isEqualTo(Rcode.SERVFAIL);
     assertThat(fixture.cluster.isNodeReady("edge-1")).isFalse();
 

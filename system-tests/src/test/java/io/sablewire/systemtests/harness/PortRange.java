@@ -3,6 +3,7 @@ package io.sablewire.systemtests.harness;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Free loopback ports below the ephemeral range. A socket on the first port of a block reserves the
@@ -12,6 +13,10 @@ public final class PortRange implements AutoCloseable {
   private static final int FIRST_PORT = 30000;
   private static final int END_PORT = 32700;
   private static final int BLOCK_SIZE = 100;
+  private static final int BLOCK_COUNT = (END_PORT - FIRST_PORT) / BLOCK_SIZE;
+
+  /** Blocks are used in turn, because NOTIFYs and reconnections still go to one just released. */
+  private static final AtomicInteger NEXT_BLOCK_INDEX = new AtomicInteger();
 
   private final ServerSocket reservation;
 
@@ -21,7 +26,9 @@ public final class PortRange implements AutoCloseable {
 
   /** Reserves 99 consecutive ports. */
   public static PortRange reserve() throws IOException {
-    for (int blockStart = FIRST_PORT; blockStart < END_PORT; blockStart += BLOCK_SIZE) {
+    int firstIndex = NEXT_BLOCK_INDEX.getAndIncrement();
+    for (int index = firstIndex; index < firstIndex + BLOCK_COUNT; index++) {
+      int blockStart = FIRST_PORT + (index % BLOCK_COUNT) * BLOCK_SIZE;
       ServerSocket reservation = null;
       try {
         reservation = bindPort(blockStart);

@@ -34,6 +34,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import picocli.CommandLine;
 
 /**
@@ -50,6 +51,11 @@ public final class TestCluster implements AutoCloseable {
   private static final AtomicInteger DOMAIN_COUNTER = new AtomicInteger();
 
   private static final Pattern BOUND_FILE = Pattern.compile("served position in file=([^\"]+)");
+
+  static {
+    // Otherwise an exception in any thread of one test fails the waits of all concurrent tests.
+    Awaitility.doNotCatchUncaughtExceptionsByDefault();
+  }
 
   private final PortRange ports;
   private final LocalCluster cluster;

@@ -7,6 +7,7 @@ import io.sablewire.cli.client.ApiResponse;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.launcher.node.Role;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,18 +66,16 @@ class KnotComparisonTest {
     }
     try (KnotServer knot = new KnotServer(directory, exports.keySet())) {
       assertThat(knot.readLog()).doesNotContain("error");
-      DnsProbe reference = new DnsProbe(knot.getAddress(), TestCluster.TIMEOUT);
-      DnsProbe edge =
-          new DnsProbe(
-              cluster.readFile().findNodes(Role.EDGE).getFirst().dnsAddress(), TestCluster.TIMEOUT);
+      DnsProbe reference = new DnsProbe(knot.getAddress());
+      DnsProbe edge = new DnsProbe(cluster.readFile().findNodes(Role.EDGE).getFirst().dnsAddress());
       Map<String, Integer> outcomeCounts = new TreeMap<>();
       exports.forEach(
           (zoneName, text) -> {
             for (int i = 0; i < 200; i++) {
               String name = createName(zoneName, random.nextInt(4), "abc*");
               int type = QUERY_TYPES.get(random.nextInt(QUERY_TYPES.size()));
-              Message expected = reference.sendQuery(name, type).join();
-              assertThat(describeResponse(edge.sendQuery(name, type).join()))
+              Message expected = DnsQueries.sendQuery(reference, name, type);
+              assertThat(describeResponse(DnsQueries.sendQuery(edge, name, type)))
                   .as("%s %s in%n%s", name, Type.string(type), text)
                   .isEqualTo(describeResponse(expected));
               List<Record> records =

@@ -11,6 +11,7 @@ import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
 import io.sablewire.launcher.node.Role;
+import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.ZoneDatabase;
@@ -315,10 +316,8 @@ class ZoneFileTransferTest {
   }
 
   private List<String> queryEdge(String label, int type) {
-    DnsProbe probe =
-        new DnsProbe(
-            cluster.readFile().findNodes(Role.EDGE).getFirst().dnsAddress(), TestCluster.TIMEOUT);
-    return DnsProbe.getAnswerRdata(probe.sendQuery(label + "." + zoneName, type).join());
+    DnsProbe probe = new DnsProbe(cluster.readFile().findNodes(Role.EDGE).getFirst().dnsAddress());
+    return DnsQueries.queryRdata(probe, label + "." + zoneName, type);
   }
 
   private static void awaitRemoval(String zoneId) throws SQLException {
