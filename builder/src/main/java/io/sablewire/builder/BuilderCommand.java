@@ -35,6 +35,17 @@ import picocli.CommandLine.Mixin;
 /** Runs a builder node. It holds no durable state. */
 @Command(name = "builder", description = "Runs a builder node in the foreground.")
 public final class BuilderCommand implements Callable<Integer> {
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** Each shard's threads for targeted builds. */
+  private static final int WORKER_COUNT = Math.clamp(2L * CORE_COUNT, 2, 6);
+
+  /** Each shard's threads for full builds and large edits. */
+  private static final int BULK_WORKER_COUNT = Math.clamp(CORE_COUNT / 4, 2, 4);
+
+  /** Least time before a shard's next group of targeted builds, unless a hint starts it. */
+  private static final Duration GROUP_INTERVAL = Duration.ofMillis(3);
+
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
   private static final long HEAP_BYTES_PER_LARGE_BUILD = 16L * EdgeBatch.MAX_BYTES;
   private static final SecureRandom BATCH_IDS = new SecureRandom();
@@ -82,8 +93,7 @@ public final class BuilderCommand implements Callable<Integer> {
             Duration.ofSeconds(options.distributionTimeoutSeconds),
             ids);
     BatchBuilder builder = new BatchBuilder(options.getPlanner(), options.getLimits(), store, ids);
-    SnapshotSource targetedSnapshots =
-        new SnapshotSource("build", options.workerCount, READ_TIMEOUT);
+    SnapshotSource targetedSnapshots = new SnapshotSource("build", WORKER_COUNT, READ_TIMEOUT);
     StallDetector stalls =
         new StallDetector(
             database,
@@ -96,11 +106,11 @@ public final class BuilderCommand implements Callable<Integer> {
             Math.clamp(
                 Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LARGE_BUILD,
                 1,
-                Math.max(1, options.bulkWorkerCount - 1)));
+                Math.max(1, BULK_WORKER_COUNT - 1)));
     List<BuildWorker.Pool> pools = new ArrayList<>();
     for (boolean isBulk : List.of(false, true)) {
       String poolName = isBulk ? "bulk-build" : "build";
-      int workerCount = isBulk ? options.bulkWorkerCount : options.workerCount;
+      int workerCount = isBulk ? BULK_WORKER_COUNT : WORKER_COUNT;
       BuildWorker.Pool pool =
           new BuildWorker.Pool(
               isBulk,
@@ -168,13 +178,11 @@ public final class BuilderCommand implements Callable<Integer> {
   private void startShardThreads(
       Node node, Shard shard, BuildScheduler scheduler, List<BuildWorker.Pool> pools) {
     ShardQueue queue =
-        new ShardQueue(
-            new WorkQueue(options.getPlanner(), System::nanoTime),
-            Duration.ofMillis(options.groupIntervalMillis));
+        new ShardQueue(new WorkQueue(options.getPlanner(), System::nanoTime), GROUP_INTERVAL);
     scheduler.addQueue(queue);
     StandbyPolicy standbys = new StandbyPolicy(options.targetedReads, System::nanoTime);
     for (BuildWorker.Pool pool : pools) {
-      for (int i = 1; i <= (pool.isBulk() ? options.bulkWorkerCount : options.workerCount); i++) {
+      for (int i = 1; i <= (pool.isBulk() ? BULK_WORKER_COUNT : WORKER_COUNT); i++) {
         node.startThread(
             "%s-%d-%d".formatted(pool.isBulk() ? "bulk-build" : "build", shard.getIndex(), i),
             new BuildWorker(pool, shard, queue, standbys));

@@ -9,10 +9,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
-/** The tuning flags of a builder. */
+/** The flags of a builder. The hidden ones let tests reach a limit with little data. */
 final class BuilderOptions {
-  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-
   enum ReadSource {
     AUTO,
     PRIMARY,
@@ -30,26 +28,15 @@ final class BuilderOptions {
   List<HostAndPort> apiAddresses = List.of();
 
   @Option(
-      names = "--workers",
-      paramLabel = "N",
-      description = "Threads for targeted builds, for each shard. Default: ${DEFAULT-VALUE}.")
-  int workerCount = Math.clamp(2L * CORE_COUNT, 2, 6);
-
-  @Option(
-      names = "--bulk-workers",
-      paramLabel = "N",
-      description =
-          "Threads for full builds and large edits, for each shard. Default: ${DEFAULT-VALUE}.")
-  int bulkWorkerCount = Math.clamp(CORE_COUNT / 4, 2, 4);
-
-  @Option(
       names = "--image-threshold",
+      hidden = true,
       paramLabel = "RRSETS",
       description = "A full build of more RRsets compiles an image. Default: ${DEFAULT-VALUE}.")
   int imageThreshold = BuildLimits.DEFAULT.maxFullRows();
 
   @Option(
       names = "--max-batch-names",
+      hidden = true,
       paramLabel = "N",
       description = "A zone with more changed names is built in full. Default: ${DEFAULT-VALUE}.")
   int maxBatchNames = BuildLimits.DEFAULT.maxNames();
@@ -64,18 +51,11 @@ final class BuilderOptions {
 
   @Option(
       names = "--max-queue-mib",
+      hidden = true,
       paramLabel = "MIB",
       description =
           "The consumer pauses when queued events hold this much memory. Default: ${DEFAULT-VALUE}.")
   int maxQueueMib = (int) Math.min(192, Runtime.getRuntime().maxMemory() >> 22);
-
-  @Option(
-      names = "--group-interval-millis",
-      paramLabel = "MS",
-      description =
-          "Least time before a shard's next group of targeted builds, unless a hint starts it; up to"
-              + " 8 times longer under load. Default: ${DEFAULT-VALUE}.")
-  int groupIntervalMillis = 3;
 
   // Standby reads take the builds' load off the primary, but a standby at another version than the
   // event's costs a second build. See journal/targeted-reads.md and journal/builder-throughput.md.
@@ -93,18 +73,9 @@ final class BuilderOptions {
   boolean isAlwaysFull;
 
   void validate() {
-    if (groupIntervalMillis < 0 || groupIntervalMillis > 100) {
-      throw new UsageException("--group-interval-millis=%d must be 0 to 100", groupIntervalMillis);
-    }
-    if (IntStream.of(
-            workerCount,
-            bulkWorkerCount,
-            imageThreshold,
-            maxBatchNames,
-            maxQueueMib,
-            distributionTimeoutSeconds)
+    if (IntStream.of(imageThreshold, maxBatchNames, maxQueueMib, distributionTimeoutSeconds)
         .anyMatch(value -> value < 1)) {
-      throw new UsageException("Thread counts, sizes and timeouts of a builder must be at least 1");
+      throw new UsageException("Sizes and timeouts of a builder must be at least 1");
     }
   }
 

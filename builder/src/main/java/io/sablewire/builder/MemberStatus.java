@@ -2,7 +2,6 @@ package io.sablewire.builder;
 
 import com.google.common.collect.Comparators;
 import io.sablewire.core.model.Partitions;
-import io.sablewire.runtime.KafkaTopics;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -28,15 +27,14 @@ record MemberStatus(
     return buffer.putInt(partitionCount).put(distantBytes).flip();
   }
 
-  /** During a rolling upgrade, a builder of release 0.1.0 sends only its limit. */
   static MemberStatus decode(ByteBuffer encoded) {
     ByteBuffer buffer = encoded.duplicate();
     return new MemberStatus(
         buffer.getInt(),
         IntStream.range(0, Partitions.COUNT)
-            .mapToObj(_ -> Availability.values()[buffer.hasRemaining() ? buffer.get() : 0])
+            .mapToObj(_ -> Availability.values()[buffer.get()])
             .toList(),
-        buffer.hasRemaining() ? buffer.getInt() : KafkaTopics.CHANGE_PARTITION_COUNT,
+        buffer.getInt(),
         BitSet.valueOf(buffer));
   }
 

@@ -59,11 +59,7 @@ public final class PartitionAssignor implements ConsumerPartitionAssignor, Confi
 
   @Override
   public void onAssignment(Assignment assignment, ConsumerGroupMetadata metadata) {
-    ByteBuffer userData = assignment.userData();
-    // A leader of release 0.1.0 sends nothing.
-    if (userData != null && userData.hasRemaining()) {
-      requireNonNull(localMember).setPartitionCount(userData.duplicate().getInt());
-    }
+    requireNonNull(localMember).setPartitionCount(assignment.userData().duplicate().getInt());
   }
 
   @Override

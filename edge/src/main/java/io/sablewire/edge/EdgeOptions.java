@@ -106,21 +106,12 @@ final class EdgeOptions {
   // With roots, a batch reaches every root in one round trip instead of four, and Kafka's brokers
   // have half their work. It is off because changes then need a majority of the roots, where today
   // any one suffices, and because all roots must stop to switch or to change --peers. Turn it on
-  // for
-  // three roots, above all in different sites (journal/root-log.md).
+  // for three roots, above all in different sites (journal/root-log.md).
   @Option(
       names = "--edge-log",
       paramLabel = "kafka|roots",
       description = "On a root: where the edge log is stored, the same on all. Default: kafka.")
   EdgeLog edgeLog = EdgeLog.KAFKA;
-
-  @Option(
-      names = "--append-interval-millis",
-      paramLabel = "MILLIS",
-      description =
-          "On a root: least mean time between appends to Kafka. A lower value cuts latency under"
-              + " load, and costs CPU on all brokers and edge nodes. Default: ${DEFAULT-VALUE}.")
-  long appendIntervalMillis = 3;
 
   @Option(
       names = "--dns-threads",
@@ -176,7 +167,6 @@ final class EdgeOptions {
     checkMinimum("--frame-retention-megabytes", frameRetentionMegabytes, 1);
     checkMinimum("--transfer-megabytes-per-second", transferMegabytesPerSecond, 1);
     checkMinimum("--digest-interval-seconds", digestIntervalSeconds, 1);
-    checkMinimum("--append-interval-millis", appendIntervalMillis, 0);
     checkMinimum("--stop-delay-seconds", stopDelaySeconds, 0);
     checkMinimum("--dns-threads", dnsThreadCount, 1);
     checkMinimum("--rate-limit-kilobytes-per-second", rateLimitKilobytesPerSecond, 1);

@@ -53,6 +53,9 @@ record RootServices(
     List<BindableService> services) {
   private static final int KAFKA_CONNECTION_COUNT = 3;
 
+  /** Least mean time between appends to Kafka. Each one costs CPU on all brokers and edge nodes. */
+  private static final Duration APPEND_INTERVAL = Duration.ofMillis(3);
+
   Upstream connectToLog(KafkaOptions kafka, CachedFrameReplay replay) throws InterruptedException {
     Path logDirectory = options.dataDirectory.resolve("log");
     return switch (options.edgeLog) {
@@ -79,11 +82,7 @@ record RootServices(
     kafka.startLinkMonitor(node);
     KafkaLogWriter writer =
         node.closeOnShutdown(
-            new KafkaLogWriter(
-                kafka,
-                name,
-                KAFKA_CONNECTION_COUNT,
-                Duration.ofMillis(options.appendIntervalMillis)));
+            new KafkaLogWriter(kafka, name, KAFKA_CONNECTION_COUNT, APPEND_INTERVAL));
     startAppenders(writer, peers);
     node.startThread("log-end", new LogEndProber(kafka, peers, status)::runProbes);
     return new KafkaUpstream(kafka, writer, peers, options.peers, status, metrics);

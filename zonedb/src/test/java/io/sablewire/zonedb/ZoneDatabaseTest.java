@@ -1,12 +1,10 @@
 package io.sablewire.zonedb;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
-import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.PartitionMap;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.zonedb.move.PartitionMover;
@@ -28,7 +26,6 @@ import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.postgresql.PGConnection;
 
 class ZoneDatabaseTest {
   @Test
@@ -278,22 +275,6 @@ class ZoneDatabaseTest {
       assertThatThrownBy(() -> readChanges(connection))
           .isInstanceOfSatisfying(
               SQLException.class, error -> assertThat(SqlErrors.isTransient(error)).isTrue());
-    }
-  }
-
-  @Test
-  @KnownBug("operator-24")
-  void keepsThePreparedStatementsOfThePreviousReleaseValid() throws Exception {
-    TestPostgres server = TestPostgres.getShared();
-    String name = server.createDatabase();
-    try (Connection oldNode = server.connect(name)) {
-      TestPostgres.createPreviousSchema(oldNode, 0);
-      oldNode.unwrap(PGConnection.class).setPrepareThreshold(1);
-      readChanges(oldNode);
-
-      migrateSchema(TestPostgres.formatUrl(name, server));
-
-      assertThatCode(() -> readChanges(oldNode)).doesNotThrowAnyException();
     }
   }
 

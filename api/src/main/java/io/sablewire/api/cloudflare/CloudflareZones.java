@@ -1,7 +1,9 @@
 package io.sablewire.api.cloudflare;
 
 import static io.sablewire.api.cloudflare.CloudflarePaths.BASE_PATH;
+import static io.sablewire.api.cloudflare.CloudflarePaths.ZONE_ID_PREFIX;
 import static io.sablewire.api.cloudflare.CloudflarePaths.ZONE_PATH;
+import static io.sablewire.api.cloudflare.CloudflarePaths.formatZoneId;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -39,8 +41,6 @@ import java.util.function.Predicate;
 
 /** The {@code zones} operations. None of them can activate a zone. */
 final class CloudflareZones {
-  private static final String ID_PREFIX = "0".repeat(16);
-
   /** A zone id holds the milliseconds since this time above its lowest 22 bits. */
   private static final Instant ID_EPOCH = Instant.parse("2027-01-01T00:00:00Z");
 
@@ -87,14 +87,10 @@ final class CloudflareZones {
     routes.addBlocking(HttpMethod.GET, ZONE_PATH + "/pagerules", this::listPageRules, "status");
   }
 
-  static String formatZoneId(long zoneId) {
-    return ID_PREFIX + HexFormat.of().toHexDigits(zoneId);
-  }
-
   /** Reads the zone in the path. Another account's zone looks like one that does not exist. */
   static ZoneRow readZone(ZoneQueries zones, ApiRequest request) throws SQLException {
     String id = request.getPathParameter("zone_id");
-    if (!id.matches(ID_PREFIX + "[0-7][0-9a-f]{15}")) {
+    if (!id.matches(ZONE_ID_PREFIX + "[0-7][0-9a-f]{15}")) {
       throw new ApiException(
           404, "Zone id=%s does not exist; GET /zones lists the ids".formatted(id));
     }

@@ -158,7 +158,7 @@ record DnsRecord(
         MAPPER
             .createObjectNode()
             .put("id", id)
-            .put("zone_id", CloudflareZones.formatZoneId(zone.id()))
+            .put("zone_id", CloudflarePaths.formatZoneId(zone.id()))
             .put("zone_name", formatName(zone.domain()))
             .put("name", formatName(getOwner()))
             .put("type", RecordTypes.formatType(getApiType()));

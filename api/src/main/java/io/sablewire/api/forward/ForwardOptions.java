@@ -32,6 +32,7 @@ public final class ForwardOptions {
 
   @Option(
       names = "--forward-rate",
+      hidden = true,
       paramLabel = "N",
       description =
           "Writes a second from which this node forwards them to --api-peers, even if it is near the primary; 0 for always. Default: ${DEFAULT-VALUE}.")

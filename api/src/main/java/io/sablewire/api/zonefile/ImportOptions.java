@@ -4,7 +4,7 @@ import io.sablewire.runtime.UsageException;
 import java.time.Duration;
 import picocli.CommandLine.Option;
 
-/** The flags that bound zone file imports. */
+/** The flags that bound zone file imports. The hidden ones are for tests. */
 public final class ImportOptions {
   @Option(
       names = "--import-threads",
@@ -44,6 +44,7 @@ public final class ImportOptions {
 
   @Option(
       names = "--packed-import-records",
+      hidden = true,
       paramLabel = "COUNT",
       description =
           "Store an import of at least this many records in packed segments."
@@ -59,6 +60,7 @@ public final class ImportOptions {
 
   @Option(
       names = "--import-staging-timeout",
+      hidden = true,
       paramLabel = "DURATION",
       description =
           "A large import or rollback commits without its image if no builder reports progress for"

@@ -13,6 +13,7 @@ public final class AuditOptions {
 
   @Option(
       names = "--audit-interval-seconds",
+      hidden = true,
       paramLabel = "SECONDS",
       description = "Pause before each pass of the auditor. Default: ${DEFAULT-VALUE}.")
   int intervalSeconds = 30;

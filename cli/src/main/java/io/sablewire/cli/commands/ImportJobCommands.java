@@ -128,13 +128,8 @@ final class ImportJobCommands {
     }
   }
 
-  @Command(
-      name = "import-status",
-      description = "Shows an import. With --wait, follows it until its change is served.")
-  static final class Status implements Callable<Integer> {
-    @Mixin private SessionOptions options;
-    @Mixin private WaitOptions wait;
-
+  /** Names one import of a zone. */
+  static final class JobArguments {
     @Parameters(index = "0", paramLabel = "ZONE", description = Session.ZONE_DESCRIPTION)
     private String zone;
 
@@ -144,13 +139,22 @@ final class ImportJobCommands {
         paramLabel = "IMPORT_ID",
         description = "Default: the zone's newest import.")
     private @Nullable String importId;
+  }
+
+  @Command(
+      name = "import-status",
+      description = "Shows an import. With --wait, follows it until its change is served.")
+  static final class Status implements Callable<Integer> {
+    @Mixin private SessionOptions options;
+    @Mixin private WaitOptions wait;
+    @Mixin private JobArguments arguments;
 
     @Override
     public Integer call() {
       return options.runSession(
           session -> {
-            String zoneId = session.findZoneId(zone);
-            String id = resolveId(session, zoneId, importId);
+            String zoneId = session.findZoneId(arguments.zone);
+            String id = resolveId(session, zoneId, arguments.importId);
             if (wait.isEnabled()) {
               session.reportWrite(zoneId, waitUntilCommitted(session, zoneId, id), wait);
             } else {
@@ -165,23 +169,14 @@ final class ImportJobCommands {
   @Command(name = "cancel-import", description = "Cancels an import that is not yet committed.")
   static final class Cancel implements Callable<Integer> {
     @Mixin private SessionOptions options;
-
-    @Parameters(index = "0", paramLabel = "ZONE", description = Session.ZONE_DESCRIPTION)
-    private String zone;
-
-    @Parameters(
-        index = "1",
-        arity = "0..1",
-        paramLabel = "IMPORT_ID",
-        description = "Default: the zone's newest import.")
-    private @Nullable String importId;
+    @Mixin private JobArguments arguments;
 
     @Override
     public Integer call() {
       return options.runSession(
           session -> {
-            String zoneId = session.findZoneId(zone);
-            String id = resolveId(session, zoneId, importId);
+            String zoneId = session.findZoneId(arguments.zone);
+            String id = resolveId(session, zoneId, arguments.importId);
             JsonNode job =
                 session.fetchJson(new ApiRequest("DELETE", getJobPath(zoneId, id), null));
             session

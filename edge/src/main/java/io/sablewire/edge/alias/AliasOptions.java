@@ -16,6 +16,8 @@ public final class AliasOptions {
   private static final long MAX_CACHE_BYTES =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+  // Lets an ALIAS follow a name that another provider hosts. Off by default, because edge nodes
+  // serve and sign its answers: set it to resolvers that you trust (journal/alias.md).
   @Option(
       names = "--alias-resolver",
       split = ",",

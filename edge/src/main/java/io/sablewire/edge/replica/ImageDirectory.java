@@ -154,10 +154,6 @@ public final class ImageDirectory {
     return downloadProgress.values().stream().anyMatch(fraction -> fraction > 0);
   }
 
-  public long getTotalBytes() {
-    return readers.keySet().stream().mapToLong(ImageFile::sizeBytes).sum();
-  }
-
   Path getPath(ImageFile file) {
     return directory.resolve(file.hash().toHex());
   }

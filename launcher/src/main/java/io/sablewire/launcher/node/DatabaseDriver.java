@@ -168,7 +168,7 @@ public record DatabaseDriver(NodeContext context) implements RoleDriver {
   }
 
   private List<String> prepareAgentCommand() throws IOException {
-    // Release 0.1.0 marked a data directory that an interrupted rewind had left half-written.
+    // Release b055e2c marked a data directory that an interrupted rewind had left half-written.
     Path incompleteMarker = context.resolveFile("incomplete-data");
     if (Files.exists(incompleteMarker)) {
       if (!Files.exists(context.resolveFile(FailoverAgent.FORCE_PROMOTION_FILE))) {

@@ -29,7 +29,7 @@ public final class UnfilledPartitions {
   public static boolean isValidFirstFrame(byte[] frame) {
     try {
       LogRecord record = Frames.decodeFrame(frame);
-      // The barriers of release 0.1.0 have only a nonce.
+      // The barriers of release b055e2c have only a nonce.
       return record.getBeginsFill()
           || (record.getNonce() != 0
               && record.toBuilder().clearNonce().build().getSerializedSize() == 0);

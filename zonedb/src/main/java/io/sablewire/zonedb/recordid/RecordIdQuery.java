@@ -3,7 +3,6 @@ package io.sablewire.zonedb.recordid;
 import com.google.common.collect.ObjectArrays;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
-import io.sablewire.core.model.NameKey;
 import io.sablewire.zonedb.Pipeline;
 import io.sablewire.zonedb.Rows;
 import java.util.Collection;
@@ -25,13 +24,6 @@ public final class RecordIdQuery {
   /** Selects the rows with {@code ids}, in any zone. */
   public static RecordIdQuery selectIds(Collection<String> ids) {
     return new RecordIdQuery("id = ANY (?::text[])", Pipeline.toTexts(ids, id -> id));
-  }
-
-  public static RecordIdQuery selectNames(long zoneId, Collection<NameKey> names) {
-    return new RecordIdQuery(
-        "zone_id = ? AND name_key = ANY (?::bytea[])",
-        zoneId,
-        Pipeline.toByteArrays(names, name -> name.bytes().array()));
   }
 
   public static RecordIdQuery selectRange(long zoneId, KeyRange names) {
