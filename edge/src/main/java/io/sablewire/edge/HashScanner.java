@@ -5,6 +5,7 @@ import io.sablewire.core.audit.PartitionHashes;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.ReplicaSnapshot;
+import io.sablewire.edge.replica.SnapshotHashes;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.edge.rpc.ServerStream;
 import io.sablewire.runtime.ThreadPriority;
@@ -45,7 +46,7 @@ final class HashScanner {
             Thread.ofPlatform().name("hash-scan-", 1).daemon().factory())) {
       List<KeyRange> ranges;
       try (ReplicaSnapshot snapshot = store.openSnapshot()) {
-        ranges = snapshot.splitKeySpace();
+        ranges = SnapshotHashes.splitKeySpace(snapshot);
       }
       AtomicInteger doneCount = new AtomicInteger();
       for (KeyRange range : ranges) {
@@ -70,7 +71,8 @@ final class HashScanner {
       while (rest.contains(rest.from()) && !stream.isClosed()) {
         PartitionHashes hashes = new PartitionHashes();
         try (ReplicaSnapshot snapshot = store.openSnapshot()) {
-          rest = new KeyRange(snapshot.hashRange(rest, PAGE_BYTES, hashes), rest.to());
+          rest =
+              new KeyRange(SnapshotHashes.hashRange(snapshot, rest, PAGE_BYTES, hashes), rest.to());
         }
         stream.sendMessage(
             HashReply.newBuilder()

@@ -13,6 +13,7 @@ import io.sablewire.core.model.DnsName;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.PageScan;
 import io.sablewire.edge.replica.ReplicaSnapshot;
+import io.sablewire.edge.replica.SnapshotLists;
 import io.sablewire.edge.replication.ReportedHeads;
 import io.sablewire.edge.replication.Subtree;
 import io.sablewire.edge.replication.TieBreaker;
@@ -109,7 +110,9 @@ final class StoreService extends StoreImplBase {
               request.hasAfterDomain() ? StoreCodec.decodeDomain(request.getAfterDomain()) : null;
           int maxCount = checkCount(request.getMaxCount());
           return createReply(snapshot)
-              .addAllStates(snapshot.listOpenWork(request.getPartitionsList(), after, maxCount))
+              .addAllStates(
+                  SnapshotLists.listOpenWork(
+                      snapshot, request.getPartitionsList(), after, maxCount))
               .build();
         });
   }
@@ -123,7 +126,8 @@ final class StoreService extends StoreImplBase {
         snapshot ->
             createReply(snapshot)
                 .addAllStates(
-                    snapshot.listStates(
+                    SnapshotLists.listStates(
+                        snapshot,
                         request.hasAfterDomain()
                             ? StoreCodec.decodeDomain(request.getAfterDomain())
                             : null,
@@ -140,7 +144,8 @@ final class StoreService extends StoreImplBase {
         snapshot ->
             ListBuildsReply.newBuilder()
                 .addAllBuilds(
-                    snapshot.listBuilds(request.getZoneId(), checkCount(request.getMaxCount())))
+                    SnapshotLists.listBuilds(
+                        snapshot, request.getZoneId(), checkCount(request.getMaxCount())))
                 .build());
   }
 

@@ -51,7 +51,8 @@ final class DomainFilter {
             addKey(key);
             return true;
           });
-      snapshot.visitOpenWork(domain -> addKey(EdgeKeys.getDomainKey(domain).array()));
+      SnapshotLists.visitOpenWork(
+          snapshot, domain -> addKey(EdgeKeys.getDomainKey(domain).array()));
       isLoaded = true;
     } catch (ReplicaException e) {
       LOG.info("The domain filter stays disabled until the replica reopens: {}", e.getMessage());

@@ -77,7 +77,7 @@ final class ImageScan {
   private void mergeNames(ReplicaSnapshot snapshot, KeyRange names) {
     KeyRange overlay = ImageKeys.getOverlayRange(pointer.zoneId(), pointer.imageId(), names);
     Bytes next =
-        snapshot.scanStoredKeys(
+        snapshot.storedKeys.scanKeys(
             null,
             overlay,
             seekLimit,
@@ -114,7 +114,7 @@ final class ImageScan {
       if (name.compareTo(end) >= 0) {
         break;
       }
-      snapshot.checkNotClosing();
+      snapshot.storedKeys.checkNotClosing();
       if (!visitName(name, cursor.getValue())) {
         return false;
       }

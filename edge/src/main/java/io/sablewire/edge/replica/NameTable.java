@@ -57,7 +57,7 @@ final class NameTable {
     List<byte[]> encoded = new ArrayList<>();
     int[] byteCount = {0};
     Bytes next =
-        snapshot.scanStoredKeys(
+        snapshot.storedKeys.scanKeys(
             null,
             range,
             MAX_SKIPPED_TOMBSTONES,

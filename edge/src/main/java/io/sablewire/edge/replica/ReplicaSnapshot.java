@@ -1,13 +1,6 @@
 package io.sablewire.edge.replica;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Streams;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
-import io.sablewire.core.audit.PartitionHashes;
 import io.sablewire.core.build.MissingImageException;
 import io.sablewire.core.keys.EdgeKeys;
 import io.sablewire.core.keys.ImageKeys;
@@ -22,29 +15,15 @@ import io.sablewire.edge.dns.DnsSnapshot;
 import io.sablewire.edge.dns.SlowReadException;
 import io.sablewire.store.format.LogIdentity;
 import io.sablewire.store.format.StoreCodec;
-import io.sablewire.store.proto.LogFormat.Build;
-import io.sablewire.store.proto.LogFormat.Digest;
-import io.sablewire.store.proto.LogFormat.DigestRequest;
 import io.sablewire.store.proto.LogFormat.State;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.Snapshot;
 
 /**
  * A replica at one log position. It is shared and reference-counted: each opener closes it exactly
@@ -86,10 +65,8 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   final QueryCache queryCache;
   final Header header;
   final ZoneImages images;
-  private final Replica replica;
-  private final Snapshot snapshot;
-  private final long sequenceNumber;
-  private final ReadOptions readOptions;
+  final Replica replica;
+  final StoredKeys storedKeys;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   ReplicaSnapshot(Replica replica, Header header, QueryCache queryCache, ZoneImages images) {
@@ -98,9 +75,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     this.queryCache = queryCache;
     this.replica = replica;
     this.header = header;
-    snapshot = replica.database.getSnapshot();
-    sequenceNumber = snapshot.getSequenceNumber();
-    readOptions = new ReadOptions().setSnapshot(snapshot);
+    storedKeys = new StoredKeys(replica);
   }
 
   public LogCursor getCursor() {
@@ -121,18 +96,19 @@ public final class ReplicaSnapshot implements DnsSnapshot {
    * writes.
    */
   long getSequenceNumber() {
-    return sequenceNumber;
+    return storedKeys.sequenceNumber;
   }
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
     ImagePointer pointer = images.findImageOfKey(Bytes.wrap(key));
     if (pointer == null) {
-      return getStoredValue(key);
+      return storedKeys.getValue(key);
     }
     NameKey name = EdgeKeys.decodeName(Bytes.wrap(key));
     byte[] value =
-        getStoredValue(ImageKeys.getOverlayKey(pointer.zoneId(), pointer.imageId(), name).array());
+        storedKeys.getValue(
+            ImageKeys.getOverlayKey(pointer.zoneId(), pointer.imageId(), name).array());
     if (value != null) {
       return Bytes.wrap(value).equals(ImageKeys.TOMBSTONE) ? null : value;
     }
@@ -175,14 +151,6 @@ public final class ReplicaSnapshot implements DnsSnapshot {
         pointer, getValue(EdgeKeys.getDomainKey(pointer.domain()).array()));
   }
 
-  private byte @Nullable [] getStoredValue(byte[] key) {
-    try {
-      return replica.database.get(readOptions, key);
-    } catch (RocksDBException e) {
-      throw replica.recordFailure("read a key", e);
-    }
-  }
-
   @Override
   public boolean containsKeyWithPrefix(byte[] prefix) {
     return seekFirstKey(ReplicaKeys.getPrefixRange(Bytes.wrap(prefix)), Long.MAX_VALUE).hasKey();
@@ -203,7 +171,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
       Part part = findFirstPart(new KeyRange(from, range.to()));
       first =
           part.image() == null
-              ? seekKey(part.keys(), limit, null)
+              ? storedKeys.seekKey(part.keys(), limit, null)
               : ImageScan.seekFirstKey(this, part.image(), part.keys(), limit);
       from = part.keys().to();
     }
@@ -216,7 +184,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
       return new SeekResult(false, null);
     }
     try (Slice start = new Slice(range.from().array())) {
-      return seekKey(range, limit, start);
+      return storedKeys.seekKey(range, limit, start);
     }
   }
 
@@ -238,32 +206,6 @@ public final class ReplicaSnapshot implements DnsSnapshot {
         : new Part(new KeyRange(range.from(), image.keys().from()), null);
   }
 
-  /** Seeks the first key or, given the start of {@code range} as {@code lowerBound}, the last. */
-  private SeekResult seekKey(KeyRange range, long limit, @Nullable Slice lowerBound) {
-    if (!range.contains(range.from())) {
-      return new SeekResult(true, null);
-    }
-    try (Slice end = new Slice(range.to().array());
-        ReadOptions options = createRangeOptions(end).setMaxSkippableInternalKeys(limit);
-        RocksIterator iterator =
-            replica.database.newIterator(
-                lowerBound == null ? options : options.setIterateLowerBound(lowerBound))) {
-      if (lowerBound == null) {
-        iterator.seek(range.from().array());
-      } else {
-        iterator.seekToLast();
-      }
-      iterator.status();
-      Bytes key = iterator.isValid() ? Bytes.wrap(iterator.key()) : null;
-      return new SeekResult(true, key != null && range.contains(key) ? key : null);
-    } catch (RocksDBException e) {
-      if (e.getStatus().getCode() == org.rocksdb.Status.Code.Incomplete) {
-        return new SeekResult(false, null);
-      }
-      throw replica.recordFailure("seek in range=" + range, e);
-    }
-  }
-
   /** The tombstones of an overlay are values, which only a new image removes. */
   void startCompaction(KeyRange range) {
     Part part = findFirstPart(range);
@@ -275,16 +217,6 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   /** Makes all commits so far durable, and returns whether that succeeded. */
   boolean tryFlushReplica() {
     return replica.tryFlush(true);
-  }
-
-  void checkNotClosing() {
-    if (replica.isClosing()) {
-      throw new ReplicaException(ReplicaException.Kind.OTHER, "The replica is closing");
-    }
-  }
-
-  private ReadOptions createRangeOptions(Slice end) {
-    return new ReadOptions(readOptions).setIterateUpperBound(end);
   }
 
   @Override
@@ -302,17 +234,6 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     return StoreCodec.decodeState(readState(domain));
   }
 
-  /** Passes each domain that has open work to {@code consumer}. */
-  void visitOpenWork(Consumer<DnsName> consumer) {
-    scanRange(
-        null,
-        ReplicaKeys.getPrefixRange(ReplicaKeys.OPEN_WORK_PREFIX),
-        (key, _) -> {
-          consumer.accept(ReplicaKeys.decodeOpenWorkKey(key));
-          return true;
-        });
-  }
-
   /** Returns the state of {@code domain}, which is the empty state before its first batch. */
   public State readState(DnsName domain) {
     byte[] value = getValue(ReplicaKeys.getStateKey(domain).array());
@@ -320,51 +241,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
         ? StoreCodec.encodeState(DomainState.createEmpty(domain)).toBuilder()
             .setSequence(header.log().initialSequence())
             .build()
-        : parseValue(State.parser(), value);
-  }
-
-  /** Lists the states with open work after {@code after}, by partition and then by name. */
-  public List<State> listOpenWork(
-      Collection<Integer> partitions, @Nullable DnsName after, int maxCount) {
-    Bytes from = after == null ? Bytes.EMPTY : ReplicaKeys.getOpenWorkKey(after).getSuccessor();
-    List<State> states = new ArrayList<>();
-    for (int partition : new TreeSet<>(partitions)) {
-      if (states.size() == maxCount) {
-        break;
-      }
-      KeyRange range = ReplicaKeys.getPrefixRange(ReplicaKeys.getOpenWorkPrefix(partition));
-      scanRange(
-          null,
-          new KeyRange(Comparators.max(from, range.from()), range.to()),
-          (key, _) -> {
-            states.add(readState(ReplicaKeys.decodeOpenWorkKey(key)));
-            return states.size() < maxCount;
-          });
-    }
-    return states;
-  }
-
-  /** Lists all states after {@code after}, in key order. */
-  public List<State> listStates(@Nullable DnsName after, int maxCount) {
-    KeyRange all = ReplicaKeys.getPrefixRange(ReplicaKeys.STATE_PREFIX);
-    List<State> states = new ArrayList<>();
-    scanRange(
-        null,
-        after == null ? all : new KeyRange(ReplicaKeys.getStateKey(after).getSuccessor(), all.to()),
-        (_, value) -> states.add(parseValue(State.parser(), value)) && states.size() < maxCount);
-    return states;
-  }
-
-  /** Lists a zone's builds, newest first. */
-  public List<Build> listBuilds(long zoneId, int maxCount) {
-    List<Build> builds = new ArrayList<>();
-    scanRange(
-        replica.builds,
-        new KeyRange(
-            Bytes.wrap(Longs.toByteArray(zoneId)),
-            Bytes.wrap(ReplicaKeys.getBuildKey(zoneId, 0)).getSuccessor()),
-        (_, value) -> builds.add(parseValue(Build.parser(), value)) && builds.size() < maxCount);
-    return builds;
+        : storedKeys.parseValue(State.parser(), value);
   }
 
   /** Visits the edge keys of {@code range} in order, and returns where the unread part begins. */
@@ -381,7 +258,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
     return next.equals(end) ? range.to() : next;
   }
 
-  private Bytes scanLogicalKeys(KeyRange range, long seekLimit, Visitor visitor) {
+  Bytes scanLogicalKeys(KeyRange range, long seekLimit, Visitor visitor) {
     boolean[] isContinuing = {true};
     Visitor tracker = (key, value) -> isContinuing[0] = visitor.visitEntry(key, value);
     Bytes next = range.from();
@@ -389,130 +266,11 @@ public final class ReplicaSnapshot implements DnsSnapshot {
       Part part = findFirstPart(new KeyRange(next, range.to()));
       next =
           part.image() == null
-              ? scanStoredKeys(null, part.keys(), seekLimit, false, tracker)
+              ? storedKeys.scanKeys(null, part.keys(), seekLimit, false, tracker)
               : ImageScan.scanKeys(this, part.image(), part.keys(), seekLimit, tracker);
       isContinuing[0] &= next.equals(part.keys().to());
     }
     return range.contains(next) ? next : range.to();
-  }
-
-  /** Hashes the physical keys and the replica's own records, from the request's start key. */
-  public Digest computeDigest(DigestRequest request) {
-    Hasher hasher = Hashing.murmur3_128().newHasher();
-    long[] remainingBytes = {Integer.toUnsignedLong(request.getMaxBytes())};
-    Bytes next =
-        scanRange(
-            null,
-            new KeyRange(StoreCodec.decodeBytes(request.getStartKey()), ReplicaKeys.END),
-            (key, value) -> {
-              if (Arrays.equals(key, ReplicaKeys.HEADER)) {
-                // The format version depends on the node's release and on how it grouped commits.
-                ByteBuffer.wrap(value).putInt(Replica.PLAIN_FORMAT_VERSION);
-              }
-              hasher.putInt(key.length).putInt(value.length).putBytes(key).putBytes(value);
-              remainingBytes[0] -= key.length + value.length;
-              return remainingBytes[0] > 0;
-            });
-    return Digest.newBuilder()
-        .setPosition(getCursor().position())
-        .setHash(hasher.hash().asLong())
-        .setNextKey(StoreCodec.encodeBytes(next.equals(ReplicaKeys.END) ? Bytes.EMPTY : next))
-        .build();
-  }
-
-  /** Returns adjacent ranges that cover all edge keys and states, split at the files. */
-  public List<KeyRange> splitKeySpace() {
-    KeyRange all =
-        new KeyRange(Bytes.EMPTY, ReplicaKeys.getPrefixRange(ReplicaKeys.STATE_PREFIX).to());
-    List<Bytes> bounds =
-        Streams.concat(
-                Stream.of(all.from(), all.to()),
-                images.listEndKeys().stream(),
-                replica.database.getLiveFilesMetaData().stream()
-                    .map(file -> Bytes.wrap(file.smallestKey()))
-                    .filter(all::contains))
-            .distinct()
-            .sorted()
-            .toList();
-    return Streams.zip(bounds.stream(), bounds.stream().skip(1), KeyRange::new).toList();
-  }
-
-  /**
-   * Adds about {@code maxBytes} of the edge keys and states in {@code range} to {@code hashes}, and
-   * returns where the unread part begins.
-   */
-  public Bytes hashRange(KeyRange range, long maxBytes, PartitionHashes hashes) {
-    long[] remainingBytes = {maxBytes};
-    return scanLogicalKeys(
-        range,
-        0,
-        (key, value) -> {
-          if (Bytes.wrap(key).compareTo(EdgeBatch.EDGE_KEYS_END) < 0) {
-            if (!ZoneImages.PHYSICAL_KEYS.contains(Bytes.wrap(key))) {
-              hashes.addEntry(key, value);
-            }
-          } else if (Bytes.wrap(key).startsWith(ReplicaKeys.STATE_PREFIX)) {
-            DomainState state = StoreCodec.decodeState(parseValue(State.parser(), value));
-            hashes.addState(state.domain(), state.version(), !state.isSettled());
-          }
-          remainingBytes[0] -= key.length + value.length;
-          return remainingBytes[0] > 0;
-        });
-  }
-
-  private Bytes scanRange(@Nullable ColumnFamilyHandle family, KeyRange range, Visitor visitor) {
-    return scanStoredKeys(family, range, 0, false, visitor);
-  }
-
-  /**
-   * Visits physical keys, and skips at most {@code seekLimit} tombstones in a row, unless it is 0.
-   *
-   * @param fillsCache false for long scans, which would evict the working set of DNS queries
-   */
-  Bytes scanStoredKeys(
-      @Nullable ColumnFamilyHandle family,
-      KeyRange range,
-      long seekLimit,
-      boolean fillsCache,
-      Visitor visitor) {
-    if (!range.contains(range.from())) {
-      return range.to();
-    }
-    byte[] lastKey = null;
-    try (Slice end = new Slice(range.to().array());
-        ReadOptions options =
-            createRangeOptions(end)
-                .setFillCache(fillsCache)
-                .setMaxSkippableInternalKeys(seekLimit);
-        RocksIterator iterator =
-            family == null
-                ? replica.database.newIterator(options)
-                : replica.database.newIterator(family, options)) {
-      boolean isContinuing = true;
-      for (iterator.seek(range.from().array()); iterator.isValid(); iterator.next()) {
-        checkNotClosing();
-        if (!isContinuing) {
-          return Bytes.wrap(iterator.key());
-        }
-        lastKey = iterator.key();
-        isContinuing = visitor.visitEntry(lastKey, iterator.value());
-      }
-      iterator.status();
-      return range.to();
-    } catch (RocksDBException e) {
-      if (seekLimit > 0 && e.getStatus().getCode() == org.rocksdb.Status.Code.Incomplete) {
-        return lastKey == null ? range.from() : Bytes.wrap(lastKey).getSuccessor();
-      }
-      throw replica.recordFailure("scan range=" + range, e);
-    }
-  }
-
-  private <T> T parseValue(Parser<T> parser, byte[] value) {
-    try {
-      return parser.parseFrom(value);
-    } catch (InvalidProtocolBufferException e) {
-      throw replica.recordFailure("parse a stored value", e);
-    }
   }
 
   /**
@@ -555,8 +313,7 @@ public final class ReplicaSnapshot implements DnsSnapshot {
   @Override
   public void close() {
     if (referenceCount.decrementAndGet() == 0) {
-      readOptions.close();
-      replica.database.releaseSnapshot(snapshot);
+      storedKeys.close();
       images.removeSnapshot();
       replica.handleSnapshotRelease();
     }

@@ -3,6 +3,7 @@ package io.sablewire.edge.replication;
 import io.sablewire.edge.replica.NotServingException;
 import io.sablewire.edge.replica.ReplicaException;
 import io.sablewire.edge.replica.ReplicaSnapshot;
+import io.sablewire.edge.replica.SnapshotHashes;
 import io.sablewire.runtime.ThreadPriority;
 import io.sablewire.store.proto.LogFormat.Digest;
 import io.sablewire.store.proto.LogFormat.DigestRequest;
@@ -61,7 +62,7 @@ final class DigestChecker {
             () -> {
               try (snapshot) {
                 ThreadPriority.lowerCurrentThread();
-                status.digest = snapshot.computeDigest(request);
+                status.digest = SnapshotHashes.computeDigest(snapshot, request);
                 metrics.digests.inc();
                 started.digest().complete(status.digest);
               } catch (ReplicaException e) {

@@ -398,15 +398,14 @@ final class EdgeStoreTest {
     try (ReplicaSnapshot snapshot = store.openSnapshot()) {
       List<DnsName> listed = new ArrayList<>();
       for (int pageIndex = 0; pageIndex < 100; pageIndex++) {
-        snapshot
-            .listOpenWork(partitions, Iterables.getLast(listed, null), 7)
+        SnapshotLists.listOpenWork(snapshot, partitions, Iterables.getLast(listed, null), 7)
             .forEach(state -> listed.add(StoreCodec.decodeDomain(state.getDomain())));
       }
       assertThat(listed)
           .hasSize(599)
           .doesNotHaveDuplicates()
           .doesNotContain(DnsName.parse("d0.test"));
-      assertThat(snapshot.listOpenWork(List.of(255), null, 600))
+      assertThat(SnapshotLists.listOpenWork(snapshot, List.of(255), null, 600))
           .hasSize(
               (int)
                   listed.stream().filter(domain -> Partitions.getPartition(domain) == 255).count());
@@ -423,10 +422,10 @@ final class EdgeStoreTest {
           new EdgeBatch(id - 1, createState("a.test", id, null), List.of(), List.of(build)));
     }
     try (ReplicaSnapshot snapshot = store.openSnapshot()) {
-      assertThat(snapshot.listBuilds(7, 10))
+      assertThat(SnapshotLists.listBuilds(snapshot, 7, 10))
           .extracting(Build::getToVersion)
           .containsExactly(3L, 1L);
-      assertThat(snapshot.listBuilds(6, 10)).isEmpty();
+      assertThat(SnapshotLists.listBuilds(snapshot, 6, 10)).isEmpty();
     }
   }
 

@@ -149,8 +149,8 @@ final class FrameFuzzTest {
 
   private static Digest computeDigest(EdgeStore store) {
     try (ReplicaSnapshot snapshot = store.openSnapshot()) {
-      return snapshot.computeDigest(
-          DigestRequest.newBuilder().setMaxBytes(Integer.MAX_VALUE).build());
+      return SnapshotHashes.computeDigest(
+          snapshot, DigestRequest.newBuilder().setMaxBytes(Integer.MAX_VALUE).build());
     }
   }
 }

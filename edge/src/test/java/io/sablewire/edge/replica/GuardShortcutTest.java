@@ -202,8 +202,11 @@ final class GuardShortcutTest {
         }
       }
       assertThat(
-              snapshot.listOpenWork(
-                  IntStream.range(0, Partitions.COUNT).boxed().toList(), null, DOMAIN_COUNT))
+              SnapshotLists.listOpenWork(
+                  snapshot,
+                  IntStream.range(0, Partitions.COUNT).boxed().toList(),
+                  null,
+                  DOMAIN_COUNT))
           .map(state -> StoreCodec.decodeDomain(state.getDomain()))
           .containsExactlyInAnyOrderElementsOf(openDomains);
       assertThat(snapshot.getLastRejectionPosition())

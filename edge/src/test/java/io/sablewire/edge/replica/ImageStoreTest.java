@@ -155,9 +155,9 @@ final class ImageStoreTest {
   private static List<Long> hashReplica(EdgeStore store) {
     PartitionHashes hashes = new PartitionHashes();
     try (ReplicaSnapshot snapshot = store.openSnapshot()) {
-      for (KeyRange range : snapshot.splitKeySpace()) {
+      for (KeyRange range : SnapshotHashes.splitKeySpace(snapshot)) {
         for (Bytes from = range.from(); range.contains(from); ) {
-          from = snapshot.hashRange(new KeyRange(from, range.to()), 500, hashes);
+          from = SnapshotHashes.hashRange(snapshot, new KeyRange(from, range.to()), 500, hashes);
         }
       }
     }
@@ -190,7 +190,8 @@ final class ImageStoreTest {
 
   private Digest computeDigest() {
     try (ReplicaSnapshot snapshot = node.store.openSnapshot()) {
-      return snapshot.computeDigest(DigestRequest.newBuilder().setMaxBytes(1 << 20).build());
+      return SnapshotHashes.computeDigest(
+          snapshot, DigestRequest.newBuilder().setMaxBytes(1 << 20).build());
     }
   }
 

@@ -12,6 +12,7 @@ import io.sablewire.core.store.EdgeBatch;
 import io.sablewire.edge.replica.EdgeStore;
 import io.sablewire.edge.replica.ReplicaSnapshot;
 import io.sablewire.edge.replica.RocksSettings;
+import io.sablewire.edge.replica.SnapshotHashes;
 import io.sablewire.store.TestBatches;
 import io.sablewire.store.format.Frames;
 import io.sablewire.store.format.StoreCodec;
@@ -418,8 +419,8 @@ final class CheckpointTransferTest {
     store.ensureOpen();
     store.startServing();
     try (ReplicaSnapshot snapshot = store.openSnapshot()) {
-      return snapshot.computeDigest(
-          DigestRequest.newBuilder().setMaxBytes(Integer.MAX_VALUE).build());
+      return SnapshotHashes.computeDigest(
+          snapshot, DigestRequest.newBuilder().setMaxBytes(Integer.MAX_VALUE).build());
     }
   }
 }
