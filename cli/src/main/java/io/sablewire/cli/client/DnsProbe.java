@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.xbill.DNS.DClass;
+import org.xbill.DNS.ExtendedFlags;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Name;
@@ -57,6 +58,11 @@ public final class DnsProbe {
   /** Returns the RDATA of the answer section in presentation format. */
   public static List<String> getAnswerRdata(Message response) {
     return response.getSection(Section.ANSWER).stream().map(Record::rdataToString).toList();
+  }
+
+  /** Sets the DO bit in all later queries. */
+  public void requestSignatures() {
+    resolver.setEDNS(0, SimpleResolver.DEFAULT_EDNS_PAYLOADSIZE, ExtendedFlags.DO, List.of());
   }
 
   /** Queries {@code name} with a constant of {@link org.xbill.DNS.Type}. */

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description =
-        "Shows an edit, a setting flip and a burst reaching every edge node of a temporary cluster.")
+        "Shows edits, an atomic rewrite and DNSSEC reaching every edge node of a temporary cluster.")
 public final class DemoCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
@@ -65,9 +65,9 @@ public final class DemoCommand implements Callable<Integer> {
               .collect(Collectors.joining(" ")));
       try (ApiClient client =
           ApiClient.forCluster(cluster, cluster.apiUrls(), ClientOptions.DEFAULT)) {
-        new DemoSteps(cluster, client, output).runSteps();
+        new DemoSteps(cluster, client, output, DemoSteps.Workload.DEFAULT).runSteps();
       }
-      output.printf("%n5. Compare every edge node with a full rebuild from the database%n");
+      output.printf("%n7. Compare every edge node with a full rebuild from the database%n");
       CommandResult result = controller.runCommand("verify");
       output.println((result.output() + result.errors()).indent(2));
       output.println("Stopping the cluster");
