@@ -8,7 +8,8 @@ import io.sablewire.zonedb.backup.DumpTools;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -34,6 +35,12 @@ public final class TestPostgres implements AutoCloseable {
   private final Path directory;
   private final int port;
 
+  /**
+   * Keeps the kernel from assigning the port to another socket while the server is not running. It
+   * does not listen, so the server can bind the port too.
+   */
+  private final Socket portReservation = new Socket();
+
   private TestPostgres() throws IOException {
     directory = Files.createTempDirectory("sablewire-postgres");
     if (IS_ROOT) {
@@ -44,9 +51,9 @@ public final class TestPostgres implements AutoCloseable {
               .getUserPrincipalLookupService()
               .lookupPrincipalByName("nobody"));
     }
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    portReservation.setReuseAddress(true);
+    portReservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    port = portReservation.getLocalPort();
   }
 
   /** Returns the server that the tests of this JVM share. It stops when the JVM exits. */
@@ -260,7 +267,7 @@ public final class TestPostgres implements AutoCloseable {
 
   @Override
   public void close() {
-    try {
+    try (portReservation) {
       if (Files.exists(getPidFile())) {
         sendSignal("CONT");
         crash();

@@ -115,7 +115,7 @@ class ZoneDatabaseTest {
       List<Integer> notified = new CopyOnWriteArrayList<>();
       running.addShardListener(shard -> notified.add(shard.getIndex()));
       migrateSchema(first, second);
-      await().until(() -> running.getShards().size() == 2);
+      await().atMost(Duration.ofMinutes(1)).until(() -> running.getShards().size() == 2);
       assertThat(notified).containsExactly(0, 1);
       assertThat(running.getPartitionMap()).isEqualTo(PartitionMap.createInitial(1));
     }

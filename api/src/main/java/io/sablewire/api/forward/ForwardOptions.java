@@ -81,6 +81,7 @@ public final class ForwardOptions {
             peers,
             owners::getOwners,
             minRate,
+            PeerChannel.STALL_TIMEOUT,
             InstantSource.system(),
             node.getMetrics());
     return request ->

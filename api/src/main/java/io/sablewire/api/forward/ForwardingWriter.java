@@ -45,6 +45,7 @@ final class ForwardingWriter implements ZoneWriter {
   private final Peers peers;
   private final IntFunction<ShardOwners> ownersOfShard;
   private final int minRate;
+  private final Duration stallTimeout;
   private final InstantSource clock;
   private final Map<Route, PeerChannel> channels = new ConcurrentHashMap<>();
   private final RateMeter rate = new RateMeter(System.nanoTime());
@@ -60,6 +61,7 @@ final class ForwardingWriter implements ZoneWriter {
       Peers peers,
       IntFunction<ShardOwners> ownersOfShard,
       int minRate,
+      Duration stallTimeout,
       InstantSource clock,
       PrometheusRegistry metrics) {
     this.localWriter = localWriter;
@@ -67,6 +69,7 @@ final class ForwardingWriter implements ZoneWriter {
     this.peers = peers;
     this.ownersOfShard = ownersOfShard;
     this.minRate = minRate;
+    this.stallTimeout = stallTimeout;
     this.clock = clock;
     forwardedWrites =
         registerCounter(
@@ -140,7 +143,8 @@ final class ForwardingWriter implements ZoneWriter {
     return new PeerChannel(
         "peer=%s for shard=%d".formatted(address, route.shardIndex()),
         peers.context(),
-        () -> peers.connect(address));
+        () -> peers.connect(address),
+        stallTimeout);
   }
 
   /** Returns a refusal of the owner as it is. */

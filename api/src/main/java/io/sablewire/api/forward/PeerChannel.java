@@ -51,13 +51,16 @@ final class PeerChannel {
   private final String name;
   private final Context context;
   private final Supplier<Future<WebSocket>> connector;
+  private final Duration stallTimeout;
 
   // Guarded by this.
   private @Nullable Session session;
   private long nextConnectNanos = System.nanoTime();
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
-  PeerChannel(String name, Context context, Supplier<Future<WebSocket>> connector) {
+  PeerChannel(
+      String name, Context context, Supplier<Future<WebSocket>> connector, Duration stallTimeout) {
+    this.stallTimeout = stallTimeout;
     this.name = name;
     this.context = context;
     this.connector = connector;
@@ -194,12 +197,11 @@ final class PeerChannel {
     private void checkProgress() {
       reportAbandonedWrites();
       synchronized (PeerChannel.this) {
-        if (pendingWrites.isEmpty()
-            || System.nanoTime() - progressNanos < STALL_TIMEOUT.toNanos()) {
+        if (pendingWrites.isEmpty() || System.nanoTime() - progressNanos < stallTimeout.toNanos()) {
           return;
         }
       }
-      close("no write was saved within timeout=" + STALL_TIMEOUT);
+      close("no write was saved within timeout=" + stallTimeout);
     }
 
     private void close(String reason) {

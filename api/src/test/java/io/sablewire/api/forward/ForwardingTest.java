@@ -57,13 +57,15 @@ class ForwardingTest {
   private WriteFixture owner;
   private HttpServer server;
   private ForwardingWriter writer;
+  private Token token;
   private Zone zone;
+  private Zone probe;
 
   @BeforeEach
   void connectNodes() throws Exception {
     entry = new WriteFixture(TestPostgres.openDatabase(1));
     owner = new WriteFixture(entry.database);
-    Token token = new Token(new AccountStore(entry.database).readApiToken());
+    token = new Token(new AccountStore(entry.database).readApiToken());
     Router router = Router.router(vertx);
     new ForwardServer(
             this::submitToOwner,
@@ -73,6 +75,14 @@ class ForwardingTest {
             hash -> new CredentialCheck(hash, () -> CredentialCheck.State.INVALID))
         .registerRoute(router);
     server = vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await();
+    zone = entry.createZone("forwarded.test");
+    probe = entry.createZone("probe.test");
+    // After a slow commit, the real timeout would make the entry node save the write itself.
+    connectWriter(Duration.ofMinutes(5));
+  }
+
+  private void connectWriter(Duration stallTimeout) {
+    owner.events.clear();
     Peers peers = createPeers(token);
     writer =
         new ForwardingWriter(
@@ -81,10 +91,9 @@ class ForwardingTest {
             peers,
             _ -> new ShardOwners(1, List.of(new BitSet())),
             0,
+            stallTimeout,
             () -> Instant.now().plus(clockOffset),
             new PrometheusRegistry());
-    zone = entry.createZone("forwarded.test");
-    Zone probe = entry.createZone("probe.test");
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> execute(createEdit(probe, "www", 1)) != null && !owner.events.isEmpty());
@@ -143,6 +152,7 @@ class ForwardingTest {
 
   @Test
   void savesOnceAWriteThatAStalledOwnerExecutesAfterLaterOnes() throws Exception {
+    connectWriter(PeerChannel.STALL_TIMEOUT);
     isOwnerStalled = true;
     assertThat(execute(createEdit(zone, "www", 1)).getVersion()).isEqualTo(2);
     assertThat(execute(createEdit(zone, "www", 2)).getVersion()).isEqualTo(3);
@@ -210,6 +220,7 @@ class ForwardingTest {
 
   @Test
   void reportsAnUnknownOutcomeIfOnlyTheLocalCopyIsRefused() {
+    connectWriter(PeerChannel.STALL_TIMEOUT);
     isOwnerStalled = true;
     assertFailure(
         new PatchRRsets(new ZoneTarget(zone.id(), null, 0L), createEdit(zone, "www", 1).patches()),
@@ -218,6 +229,7 @@ class ForwardingTest {
 
   @Test
   void tellsTheOwnerThatAClientHasLeft() {
+    connectWriter(PeerChannel.STALL_TIMEOUT);
     AtomicBoolean hasLeft = new AtomicBoolean();
     ZoneTarget target = new ZoneTarget(zone.id(), null, null, hasLeft::get);
     isOwnerStalled = true;

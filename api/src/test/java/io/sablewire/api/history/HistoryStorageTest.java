@@ -104,6 +104,7 @@ class HistoryStorageTest {
       assertThat(fixture.readChanges()).as("During a backup").hasSize(4);
     }
     await()
+        .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () -> {
               blocks.expirePartitions();

@@ -35,7 +35,7 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -187,12 +187,14 @@ class ApiServerTlsTest {
 
   @Test
   void servesOnlyHttpsWhenTlsFilesAreSet() throws Exception {
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    // A socket that does not listen keeps others from getting the port until the server binds it.
+    Socket reservation = new Socket();
+    reservation.setReuseAddress(true);
+    reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    int port = reservation.getLocalPort();
 
-    try (ZoneDatabase database = TestPostgres.openDatabase(1);
+    try (reservation;
+        ZoneDatabase database = TestPostgres.openDatabase(1);
         Node node = Node.start(createNodeOptions(), _ -> {});
         ApiServer _ =
             new ApiServer(

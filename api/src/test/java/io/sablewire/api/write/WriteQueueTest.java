@@ -26,7 +26,7 @@ class WriteQueueTest {
     queue.addWrite(new PendingWrite(new Rebuild(target)));
     FutureTask<List<Slice>> retry = new FutureTask<>(() -> queue.takeBatch(Pool.LOCK_WAIT));
     Thread waiter = Thread.ofPlatform().daemon().start(retry);
-    await().until(() -> waiter.getState() == Thread.State.WAITING);
+    await().atMost(Duration.ofMinutes(1)).until(() -> waiter.getState() == Thread.State.WAITING);
 
     queue.releaseSlices(queue.takeBatch(Pool.LARGE), WriteQueue.Release.SKIPPED);
 

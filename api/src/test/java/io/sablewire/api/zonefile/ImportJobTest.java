@@ -522,7 +522,7 @@ class ImportJobTest {
   @ValueSource(strings = {"deleted", "history", "deadline", "revoked", "after version 1"})
   void failsALoadedJob(String cause) throws Exception {
     long deadline =
-        cause.equals("deadline") ? System.currentTimeMillis() + 3000 : RetryGuard.NO_DEADLINE;
+        cause.equals("deadline") ? System.currentTimeMillis() + 8000 : RetryGuard.NO_DEADLINE;
     CredentialCheck credential =
         new CredentialCheck(Bytes.parseHex("01"), () -> fixture.tokenState);
     ZoneTarget target =

@@ -20,6 +20,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Serves DNS messages on one address over UDP and TCP (RFC 1035 section 4.2, RFC 7766). */
 public final class DnsServer implements AutoCloseable {
+  /** For port 0, the kernel chooses a free TCP port, whose UDP counterpart may be in use. */
+  private static final int MAX_BIND_ATTEMPTS = 32;
+
   private final boolean usesEpoll = Epoll.isAvailable();
   private final EventLoopGroup eventLoops;
   private final InetSocketAddress localAddress;
@@ -36,16 +39,25 @@ public final class DnsServer implements AutoCloseable {
             limits.threadCount(),
             new DefaultThreadFactory("dns-tcp"),
             usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    ChannelFuture bind = bindTcp(address, limits, handler).awaitUninterruptibly();
-    if (!bind.isSuccess()) {
-      throw abortStartup("TCP", address, bind.cause());
+    InetSocketAddress boundAddress = address;
+    UdpServer boundServer = null;
+    for (int attemptCount = 1; boundServer == null; attemptCount++) {
+      ChannelFuture bind = bindTcp(address, limits, handler).awaitUninterruptibly();
+      if (!bind.isSuccess()) {
+        throw abortStartup("TCP", address, bind.cause());
+      }
+      boundAddress = (InetSocketAddress) bind.channel().localAddress();
+      try {
+        boundServer = new UdpServer(boundAddress, limits, handler);
+      } catch (IOException e) {
+        if (address.getPort() != 0 || attemptCount == MAX_BIND_ATTEMPTS) {
+          throw abortStartup("UDP", boundAddress, e);
+        }
+        bind.channel().close().syncUninterruptibly();
+      }
     }
-    localAddress = (InetSocketAddress) bind.channel().localAddress();
-    try {
-      udpServer = new UdpServer(localAddress, limits, handler);
-    } catch (IOException e) {
-      throw abortStartup("UDP", localAddress, e);
-    }
+    localAddress = boundAddress;
+    udpServer = boundServer;
   }
 
   public InetSocketAddress getLocalAddress() {

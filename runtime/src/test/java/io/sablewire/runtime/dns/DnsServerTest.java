@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -391,6 +392,22 @@ class DnsServerTest {
     try (DatagramSocket _ = new DatagramSocket(address)) {
       assertThatThrownBy(() -> new DnsServer(address, DnsServerLimits.createDefault(), ECHO))
           .hasMessageContainingAll("Cannot listen for DNS over UDP", "already in use");
+    }
+  }
+
+  /** About a tenth of the ephemeral UDP ports of an address that no other test uses is bound. */
+  @Test
+  void choosesAPortThatIsFreeForUdpToo() throws IOException {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.77"), 0);
+    try (Closer sockets = Closer.create()) {
+      for (int index = 0; index < 3000; index++) {
+        sockets.register(new DatagramSocket(address));
+      }
+      for (int index = 0; index < 40; index++) {
+        server =
+            new DnsServer(address, new DnsServerLimits(1, 1, LONG_TIMEOUT, BUFFER_BYTES), ECHO);
+        server.close();
+      }
     }
   }
 
