@@ -40,9 +40,9 @@ public final class AliasClient {
             .build();
     List<ListenableFuture<ResolveTargetsReply>> calls = new ArrayList<>();
     Set<RootConnection> calledRoots = new HashSet<>();
-    for (Optional<RootConnection> root = monitor.findHealthyRoot(calledRoots);
+    for (Optional<RootConnection> root = monitor.getSelector().findHealthyRoot(calledRoots);
         root.isPresent();
-        root = monitor.findHealthyRoot(calledRoots)) {
+        root = monitor.getSelector().findHealthyRoot(calledRoots)) {
       calledRoots.add(root.get());
       calls.add(
           AliasesGrpc.newFutureStub(root.get().bulkChannel)

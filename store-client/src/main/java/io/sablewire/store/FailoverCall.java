@@ -82,15 +82,15 @@ final class FailoverCall<R> {
 
   private RootConnection selectRoot(@Nullable RootConnection failedRoot) {
     return kind == Kind.URGENT
-        ? monitor.selectNearRoot(failedRoot)
-        : monitor.selectRoot(failedRoot);
+        ? monitor.getSelector().selectNearRoot(failedRoot)
+        : monitor.getSelector().selectRoot(failedRoot);
   }
 
   private void startAttempt(@Nullable RootConnection failedRoot) {
     RootConnection root =
         rootsWithoutImage.isEmpty()
             ? selectRoot(failedRoot)
-            : monitor.findHealthyRoot(rootsWithoutImage).orElse(null);
+            : monitor.getSelector().findHealthyRoot(rootsWithoutImage).orElse(null);
     if (root == null) {
       result.completeExceptionally(new MissingImageException(missingImageMessage));
       return;
@@ -104,7 +104,7 @@ final class FailoverCall<R> {
         TIMER.scheduleWithFixedDelay(
             new PeriodicTask(
                 () -> {
-                  if (monitor.hasBetterRoot(root)) {
+                  if (monitor.getSelector().hasBetterRoot(root)) {
                     attempt.cancel(true);
                   }
                 }),

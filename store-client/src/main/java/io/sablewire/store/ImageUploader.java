@@ -30,7 +30,7 @@ public final class ImageUploader {
    * @throws StoreUnavailableException if no root accepts it
    */
   public ImageUpload startUpload() {
-    List<RootConnection> roots = new ArrayList<>(monitor.listAppendRoots());
+    List<RootConnection> roots = new ArrayList<>(monitor.getSelector().listAppendRoots());
     if (roots.size() > 1) {
       Collections.rotate(roots, -1);
       Collections.shuffle(roots.subList(0, roots.size() - 1));

@@ -276,7 +276,7 @@ public final class RemoteLogWriter extends EdgeLogWriter {
   }
 
   private void checkStream() {
-    List<RootConnection> candidates = new ArrayList<>(monitor.listAppendRoots());
+    List<RootConnection> candidates = new ArrayList<>(monitor.getSelector().listAppendRoots());
     probes.values().removeIf(probe -> probe.isEnded);
     isDraining = false;
     if (stream != null && (stream.isEnded || !candidates.contains(stream.root))) {

@@ -165,7 +165,7 @@ final class RemoteLogWriterTest {
 
   @BeforeEach
   void waitForRoots() throws InterruptedException {
-    waitUntil(() -> monitor.listAppendRoots().size() == roots.size());
+    waitUntil(() -> monitor.getSelector().listAppendRoots().size() == roots.size());
   }
 
   @AfterEach
@@ -178,7 +178,7 @@ final class RemoteLogWriterTest {
 
   @Test
   void listsTheRootsInTheOrderOfTheirAddresses() {
-    assertThat(Lists.transform(monitor.listAppendRoots(), root -> root.address))
+    assertThat(Lists.transform(monitor.getSelector().listAppendRoots(), root -> root.address))
         .isEqualTo(Lists.transform(roots, FakeRoot::getAddress));
   }
 
