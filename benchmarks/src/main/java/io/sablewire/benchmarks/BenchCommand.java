@@ -11,7 +11,7 @@ import io.sablewire.benchmarks.scenario.Scenario;
 import io.sablewire.benchmarks.scenario.ScenarioOptions;
 import io.sablewire.benchmarks.system.Target;
 import io.sablewire.benchmarks.write.WritePathCommand;
-import io.sablewire.cli.SablewireCommand;
+import io.sablewire.cli.parser.Parsers;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -71,7 +71,7 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean isReported;
 
   public static void main(String[] arguments) {
-    System.exit(SablewireCommand.createCommandLine(new BenchCommand()).execute(arguments));
+    System.exit(Parsers.createParser(new BenchCommand()).execute(arguments));
   }
 
   @Override

@@ -19,12 +19,13 @@ import io.sablewire.cli.commands.SettingsCommand;
 import io.sablewire.cli.commands.SitesCommand;
 import io.sablewire.cli.commands.ZonesCommand;
 import io.sablewire.cli.demo.DemoCommand;
+import io.sablewire.cli.parser.Parsers;
+import io.sablewire.cli.parser.RootCommand;
 import io.sablewire.cli.shards.ShardsCommand;
 import io.sablewire.cli.verify.VerifyCommand;
 import io.sablewire.edge.EdgeCommand;
 import io.sablewire.launcher.deploy.DeployCommand;
 import io.sablewire.launcher.local.LocalCommand;
-import io.sablewire.runtime.UsageException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -62,7 +63,7 @@ public final class SablewireCommand extends RootCommand {
   private SablewireCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(configureParser(createParser(arguments)).setOut(openOutput()).execute(arguments));
+    System.exit(createParser(arguments).setOut(openOutput()).execute(arguments));
   }
 
   /** Unlike a writer on System.out, this one notices a full disk or a closed pipe. */
@@ -77,41 +78,9 @@ public final class SablewireCommand extends RootCommand {
       if (arguments.length > 0
           && subcommand != CompletionCommand.class
           && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
-        return new CommandLine(new RootCommand()).addSubcommand(subcommand);
+        return Parsers.createSubcommandParser(subcommand);
       }
     }
-    return new CommandLine(new SablewireCommand());
-  }
-
-  /** Returns a parser for {@code command} that prints a {@link UsageException} as one line. */
-  public static CommandLine createCommandLine(Object command) {
-    return configureParser(new CommandLine(command));
-  }
-
-  private static CommandLine configureParser(CommandLine parser) {
-    return parser
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExpandAtFiles(false)
-        // Otherwise a value such as -hXYZ would print the help and exit with 0.
-        .setPosixClusteredShortOptionsAllowed(false)
-        .setExecutionStrategy(
-            result -> {
-              try {
-                ArgumentChecker.checkArguments(result);
-              } catch (UsageException e) {
-                throw new CommandLine.ExecutionException(parser, e.toString(), e);
-              }
-              return new CommandLine.RunLast().execute(result);
-            })
-        .setExecutionExceptionHandler(
-            (exception, commandLine, _) -> {
-              if (exception instanceof UsageException) {
-                commandLine.getErr().println("error: " + exception.getMessage());
-              } else {
-                exception.printStackTrace(commandLine.getErr());
-              }
-              // Not 1, which means "keys differ" for verify.
-              return CommandLine.ExitCode.USAGE;
-            });
+    return Parsers.createParser(new SablewireCommand());
   }
 }

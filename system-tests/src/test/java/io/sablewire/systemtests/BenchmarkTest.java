@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sablewire.benchmarks.BenchCommand;
-import io.sablewire.cli.SablewireCommand;
+import io.sablewire.cli.parser.Parsers;
 import io.sablewire.systemtests.harness.PortRange;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.IOException;
@@ -113,7 +113,7 @@ final class BenchmarkTest {
         Stream.of("--zones=100", "--rate=200", "--warmup=0", "--json=" + jsonFile);
     StringWriter output = new StringWriter();
     int exitCode =
-        SablewireCommand.createCommandLine(new BenchCommand())
+        Parsers.createParser(new BenchCommand())
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(output))
             .execute(Stream.concat(Stream.of(arguments), command).toArray(String[]::new));

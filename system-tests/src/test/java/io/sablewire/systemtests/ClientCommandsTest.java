@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ObjectArrays;
+import io.sablewire.cli.SablewireCommand;
 import io.sablewire.cli.client.DnsProbe;
-import io.sablewire.cli.demo.ClusterController;
+import io.sablewire.cli.parser.Parsers;
 import io.sablewire.launcher.node.Commands;
 import io.sablewire.launcher.node.Installation;
 import io.sablewire.launcher.node.Role;
@@ -14,6 +15,8 @@ import io.sablewire.systemtests.harness.CommandResult;
 import io.sablewire.systemtests.harness.DnsQueries;
 import io.sablewire.systemtests.harness.TestCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -319,8 +322,14 @@ final class ClientCommandsTest {
   }
 
   private CommandResult runCommand(String... arguments) {
-    ClusterController.CommandResult result =
-        ClusterController.attachCluster(cluster.getDirectory()).runCommand(arguments);
-    return new CommandResult(result.exitCode(), result.output(), result.errors());
+    StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
+    String[] directory = {"--dir", cluster.getDirectory().toString()};
+    int exitCode =
+        Parsers.createParser(SablewireCommand.class)
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(ObjectArrays.concat(arguments, directory, String.class));
+    return new CommandResult(exitCode, output.toString().strip(), errors.toString().strip());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.sablewire.cli.SablewireCommand;
+import io.sablewire.cli.parser.Parsers;
 import io.sablewire.launcher.local.ClusterFile;
 import io.sablewire.launcher.node.ClusterLayout;
 import io.sablewire.launcher.node.Installation;
@@ -160,8 +161,7 @@ class DeploymentTest {
     Path example = Installation.getHome().resolve("deploy/examples/" + role + ".conf");
 
     var result =
-        SablewireCommand.createCommandLine(SablewireCommand.class)
-            .parseArgs(role, "--config=" + example);
+        Parsers.createParser(SablewireCommand.class).parseArgs(role, "--config=" + example);
 
     assertThat(result.subcommand().matchedOptionValue("--name", "")).isEqualTo(role + "-1");
   }

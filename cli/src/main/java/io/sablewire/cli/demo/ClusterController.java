@@ -1,7 +1,10 @@
 package io.sablewire.cli.demo;
 
-import io.sablewire.cli.SablewireCommand;
+import io.sablewire.cli.parser.Parsers;
+import io.sablewire.cli.shards.ShardsCommand;
+import io.sablewire.cli.verify.VerifyCommand;
 import io.sablewire.launcher.local.ClusterFile;
+import io.sablewire.launcher.local.LocalCommand;
 import io.sablewire.launcher.node.PrivateFiles;
 import io.sablewire.runtime.UsageException;
 import java.io.IOException;
@@ -16,7 +19,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the {@code local} and {@code verify} commands on one cluster directory. */
+/** Runs the {@code local}, {@code shards} and {@code verify} commands on one cluster directory. */
 public final class ClusterController implements AutoCloseable {
   public record CommandResult(int exitCode, String output, String errors) {}
 
@@ -103,8 +106,15 @@ public final class ClusterController implements AutoCloseable {
   public CommandResult runCommand(String... arguments) {
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
+    Class<?> command =
+        switch (arguments[0]) {
+          case "local" -> LocalCommand.class;
+          case "shards" -> ShardsCommand.class;
+          case "verify" -> VerifyCommand.class;
+          default -> throw new IllegalArgumentException("Unsupported command=" + arguments[0]);
+        };
     int exitCode =
-        SablewireCommand.createCommandLine(SablewireCommand.class)
+        Parsers.createSubcommandParser(command)
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(errors))
             .execute(

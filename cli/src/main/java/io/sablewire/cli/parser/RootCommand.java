@@ -1,4 +1,4 @@
-package io.sablewire.cli;
+package io.sablewire.cli.parser;
 
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -10,4 +10,4 @@ import picocli.CommandLine.ScopeType;
     version = "sablewire 1.0.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT)
-class RootCommand {}
+public class RootCommand {}

@@ -1,4 +1,4 @@
-package io.sablewire.cli;
+package io.sablewire.cli.parser;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
