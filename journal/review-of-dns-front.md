@@ -15,7 +15,8 @@ The cluster had TLS, one root and four relays on two levels, on a shared machine
 | Send the state down the tree | No. A root must still tell an API node from a relay |
 | **A token for each node, from the encryption key and its name** | Built. API nodes need no new secret, and send one token for each key, so a new first key breaks nothing |
 
-What remains: a relay that reports its own address under another site's name gets that one site's token if an operator drains that site meanwhile.
+A relay that reported its own address under another site's name still got that site's token at a drain. The request now carries an HMAC of the address and the state instead, which the real node refuses (`DrainSwitchTest`).
+A timestamp or a challenge would not do: the impostor could forward either at once. It can still swallow the request, as it can forge any report.
 
 ### A slow site that changed its parent ended the wait
 

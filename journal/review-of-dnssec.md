@@ -14,7 +14,7 @@ Each fix has a test that failed without it, except the last, whose test came wit
 | A switch-off went ahead on the NS records of a hosted ancestor that is not the validators' parent: one that is unsigned here, or whose records lie below another cut or a DNAME. The keys would be deleted while the real parent has the DS | Such an ancestor is no source | `HostedParentTest` |
 | A reply of `--dnssec-resolver` with the zone's own SOA, as from an edge node or a stub zone, counted as "no DS" | A denial needs an ancestor's SOA | `ParentReaderTest` |
 | The confirmation of a takeover did not say that the zone is signed, although its DS makes the successor bogus | The 409 says so. It is not refused, because a domain's new holder cannot switch the old zone off | `DnssecTest` |
-| [An edge node without the API nodes' key](bug-dnssec-1-edge-lacks-key.md) | Open | `DnssecTest`, as `@KnownBug` |
+| [An edge node without the API nodes' key](bug-dnssec-1-edge-lacks-key.md) | API nodes check the reported key ids | `DnssecTest` |
 
 Refusing bad keys on each write path was the alternative to the compiler's filter. A rollback reads no record, so it could not have done that.
 
@@ -42,6 +42,7 @@ Refusing bad keys on each write path was the alternative to the compiler's filte
 
 - Both validators reject a TXT RRset of 64,800 bytes, by their own limits. BIND rejects a DNSKEY RRset below the apex, which it expects to be self-signed.
 - By calculation, an RRset of 65,000 bytes and its signature exceed a TCP message if the query name and the zone's name together have over about 410 bytes. The reply has TC.
-- A signed copy of a parent that has moved to another provider overrode the resolver and `confirm-ds`, until it was deleted. The resolver now comes first; without one the README lists the case. A hosted parent's DS is read from the database, and the wait of five days covers its propagation.
+- A signed copy of a parent that has moved to another provider overrode the resolver and `confirm-ds`, until it was deleted. The resolver now comes first. Without one, such a copy looks exactly like a served parent, so a hosted parent can only contradict `confirm-ds` or restart a wait, and ends no state (`HostedParentTest`).
+  The price: without a resolver, a hosted child needs `confirm-ds` too, and a stale DS in a copy blocks it. No system test now lets the scheduler end such a state, since none has a resolver.
 - The first signed query still loads the native library.
 - Not run: NS records at a wildcard, and a rolling upgrade.

@@ -419,7 +419,7 @@ paths:
       summary: State the parent's DS records, so that a KSK rollover or a switch-off continues
       description: >-
         Answers 409 unless the state is `awaiting_ds` and the parent has the new DS, or `awaiting_ds_removal` and it has none.
-        If the deployment can read the parent, its records count instead of the stated ones.
+        The deployment's resolver, if it has one, overrides the stated records. Otherwise a signed, hosted parent must agree with them.
       parameters:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IdempotencyKey"

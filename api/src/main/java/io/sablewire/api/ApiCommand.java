@@ -1,5 +1,6 @@
 package io.sablewire.api;
 
+import io.sablewire.api.dnssec.EdgeKeyCheck;
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.AccountRegistry;
@@ -206,7 +207,7 @@ public final class ApiCommand implements Callable<Integer> {
 
     node.startThread(
         "revocation-reconciler", new RevocationReconciler(revocations, accounts)::runChecks);
-    KeyGenerator keyGenerator = new KeyGenerator(cipher.deriveDnssecCipher());
+    KeyGenerator keyGenerator = new KeyGenerator(cipher.deriveDnssecCipher(), new EdgeKeyCheck(store::listSites));
     ZoneWriter settingsWriter =
         checkAddresses.apply(
             new AliasCheckingWriter(

@@ -1,5 +1,7 @@
 package io.sablewire.edge;
 
+import io.sablewire.store.DrainProof;
+import com.google.common.net.HostAndPort;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.sablewire.edge.rpc.Calls;
@@ -27,13 +29,15 @@ final class DrainSwitch extends DrainGrpc.DrainImplBase {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   private final String nodeName;
+  private final HostAndPort address;
   private final @Nullable Token token;
   private final Path directory;
   private final Path file;
   private volatile boolean isDrained;
 
   /** Without {@code token}, the node refuses every request. */
-  DrainSwitch(String nodeName, @Nullable Token token, Path dataDirectory) {
+  DrainSwitch(String nodeName, HostAndPort address, @Nullable Token token, Path dataDirectory) {
+    this.address = address;
     this.token = token;
     this.nodeName = nodeName;
     directory = dataDirectory;
@@ -66,12 +70,12 @@ final class DrainSwitch extends DrainGrpc.DrainImplBase {
           .withDescription("The node at this address has name=" + nodeName)
           .asRuntimeException();
     }
-    if (token == null || request.getTokensList().stream().noneMatch(token::matches)) {
+    if (token == null || request.getProofsList().stream().noneMatch(DrainProof.computeProof(token, address, request.getIsDrained())::matches)) {
       throw Status.PERMISSION_DENIED
           .withDescription(
               token == null
                   ? "The node has no --drain-token-file"
-                  : "The request lacks the token in the node's --drain-token-file")
+                  : "The request is not signed with the node's --drain-token-file for address=" + address)
           .asRuntimeException();
     }
     try (FileChannel directoryChannel = FileChannel.open(directory)) {

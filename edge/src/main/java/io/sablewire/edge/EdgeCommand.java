@@ -1,5 +1,6 @@
 package io.sablewire.edge;
 
+import io.sablewire.runtime.SecretCipher;
 import com.google.common.base.Ticker;
 import io.grpc.BindableService;
 import io.grpc.Server;
@@ -82,7 +83,7 @@ public final class EdgeCommand implements Callable<Integer> {
     StoreTransport transport = StoreTransport.fromOptions(nodeOptions);
     Path directory = lockDataDirectory(node);
     DrainSwitch drainSwitch =
-        new DrainSwitch(nodeOptions.getName(), options.readDrainToken(), directory);
+        new DrainSwitch(nodeOptions.getName(), options.getAdvertisedAddress(), options.readDrainToken(), directory);
     node.addReadinessCheck(Node.UNDRAINED_CHECK, () -> !drainSwitch.isDrained());
     node.startThread("drain-switch", drainSwitch::runPolls);
     node.setStopDelay(Duration.ofSeconds(options.stopDelaySeconds));
@@ -104,12 +105,13 @@ public final class EdgeCommand implements Callable<Integer> {
                 || !store.getImageStatus().incompleteDomains().containsValue(ImageStatus.NO_PIN));
     new DomainRoutes(store).registerRoutes(node);
     TargetSource aliasTargets = aliasOptions.startTargetSource(node, directory);
+    SecretCipher dnssecCipher = nodeOptions.readDnssecCipher();
     DnsResponder responder =
         new DnsResponder(
             store,
             aliasTargets,
             nodeOptions.getName(),
-            nodeOptions.readDnssecCipher(),
+            dnssecCipher,
             options.createRateLimiter(),
             InstantSource.system(),
             Ticker.systemTicker(),
@@ -127,6 +129,7 @@ public final class EdgeCommand implements Callable<Integer> {
             metrics);
     node.addReadinessCheck("current", () -> !status.isStale());
     status.setDrainedSource(drainSwitch::isDrained);
+    status.setDnssecCipher(dnssecCipher);
     Path ageFile = directory.resolve("last-current");
     boolean hasRunBefore = Files.exists(ageFile);
     status.getDataAge().loadAge(ageFile);

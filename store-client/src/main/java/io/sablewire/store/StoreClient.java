@@ -345,8 +345,12 @@ public final class StoreClient implements StoreReader, AutoCloseable {
 
   /** Drains or undrains {@code site} at its store address, and throws unless it confirms that. */
   public void setDrained(Site site, boolean isDrained, List<Token> drainTokens) {
-    ManagedChannel channel =
-        monitor.getTransport().openChannel(HostAndPort.fromString(site.getAddress()));
+    HostAndPort address = HostAndPort.fromString(site.getAddress());
+    List<String> proofs =
+        drainTokens.stream()
+            .map(token -> DrainProof.computeProof(token, address, isDrained).value())
+            .toList();
+    ManagedChannel channel = monitor.getTransport().openChannel(address);
     try {
       var _ =
           DrainGrpc.newBlockingStub(channel)
@@ -355,7 +359,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
                   DrainRequest.newBuilder()
                       .setName(site.getName())
                       .setIsDrained(isDrained)
-                      .addAllTokens(drainTokens.stream().map(Token::value).toList())
+                      .addAllProofs(proofs)
                       .build());
     } catch (StatusRuntimeException e) {
       throw new StoreUnavailableException(

@@ -1,5 +1,6 @@
 package io.sablewire.systemtests;
 
+import io.sablewire.store.DrainProof;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -71,17 +72,19 @@ final class DrainSiteTest {
   private static void assertRelayCannotDrainRoot(TestCluster cluster) throws IOException {
     Path relayDirectory = cluster.getContext(RELAY).getDirectory();
     Token clusterToken = new Token(Secret.CLUSTER_TOKEN.readValue(relayDirectory));
+    Token relayToken = Token.read("drain-token", relayDirectory.resolve("drain-token"));
+    HostAndPort rootAddress =
+        HostAndPort.fromString(cluster.getContext("edge-1").node().formatAddress("store"));
     DrainRequest request =
         DrainRequest.newBuilder()
             .setName("edge-1")
             .setIsDrained(true)
-            .addTokens(clusterToken.value())
-            .addTokens(Files.readString(relayDirectory.resolve("drain-token")).strip())
+            .addProofs(DrainProof.computeProof(clusterToken, rootAddress, true).value())
+            .addProofs(DrainProof.computeProof(relayToken, rootAddress, true).value())
             .build();
     ManagedChannel channel =
         new StoreTransport(clusterToken, null)
-            .openChannel(
-                HostAndPort.fromString(cluster.getContext("edge-1").node().formatAddress("store")));
+            .openChannel(rootAddress);
     try {
       assertThatThrownBy(
               () ->

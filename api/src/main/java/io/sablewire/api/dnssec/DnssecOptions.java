@@ -16,7 +16,7 @@ public final class DnssecOptions {
       paramLabel = "HOST:PORT",
       converter = AddressConverter.class,
       description =
-          "A trusted, validating resolver that finds the DS records of parent zones. Without it, they are read from a hosted parent, or customers confirm them.")
+          "A trusted, validating resolver that finds the DS records of parent zones. Without it, customers confirm them.")
   @Nullable HostAndPort resolverAddress;
 
   @Option(

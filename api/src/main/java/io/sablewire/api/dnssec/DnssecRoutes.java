@@ -145,7 +145,6 @@ public final class DnssecRoutes implements RouteGroup {
     return dnskeys.stream().map(ZoneKey::computeKeyTag).toList();
   }
 
-  /** What the parent publishes overrides the client's statement, if it can be read. */
   private ApiResponse confirmDs(ApiRequest request) throws SQLException {
     Zone zone = ZoneAccess.readZone(zones, request).zone();
     List<Bytes> statedRdata =
@@ -156,8 +155,9 @@ public final class DnssecRoutes implements RouteGroup {
       throw new ApiException(422, "ds may have at most %d records".formatted(MAX_DS_COUNT));
     }
     try {
-      return submitCommand(
-          request, new KeyCommand.ConfirmDs(parents.readDs(zone.domain()).orElse(statedRdata)));
+      List<Bytes> dsRdata =
+          parents.resolveStatedDs(zone.domain(), KeySet.find(zone.settings()), statedRdata);
+      return submitCommand(request, new KeyCommand.ConfirmDs(dsRdata));
     } catch (IOException _) {
       throw new ApiException(
           503, "Cannot look up the DS records of %s; retry later".formatted(zone.domain()));

@@ -15,7 +15,7 @@ import org.xbill.DNS.DNSSEC;
 import org.xbill.DNS.Name;
 
 /** Generates key pairs, whose private halves leave this class only encrypted. Thread-safe. */
-public record KeyGenerator(SecretCipher cipher) {
+public record KeyGenerator(SecretCipher cipher, EdgeKeyCheck edgeCheck) {
 
   KeySet generateKeySet() {
     ZoneKey ksk = generateKey(ZoneKey.KSK_FLAGS, List.of());
@@ -23,6 +23,7 @@ public record KeyGenerator(SecretCipher cipher) {
   }
 
   ZoneKey generateKey(int flags, List<Integer> usedKeyTags) {
+    edgeCheck.checkKeyId(cipher.getPrimaryKeyId());
     while (true) {
       ZoneKey key = generateKey(flags);
       if (!usedKeyTags.contains(key.getKeyTag())) {

@@ -103,7 +103,7 @@ public final class KeyScheduler {
     DnsName domain = row.zone().domain();
     Instant dueAt = keys.dueAt();
     if (keys.state().awaitsParent()) {
-      if (parents.readDs(domain).filter(ds -> keys.isSatisfiedBy(domain, ds)).isPresent()) {
+      if (parents.provesDs(domain, keys)) {
         replaceKeys(row, keys, keys.advance());
       }
     } else if (keys.reliesOnParent() && isContradicted(keys, domain)) {

@@ -51,6 +51,22 @@ final class ParentReader {
         : Optional.of(queryDs(resolverAddress, domain));
   }
 
+  /**
+   * Returns whether the resolver shows the DS records that {@code keys} await. A hosted parent
+   * proves nothing, because resolvers may use another provider's copy of it.
+   */
+  boolean provesDs(DnsName domain, KeySet keys) throws IOException {
+    return resolverAddress != null && keys.isSatisfiedBy(domain, queryDs(resolverAddress, domain));
+  }
+
+  /** The resolver overrides {@code statedRdata}. A hosted parent can only contradict it. */
+  List<Bytes> resolveStatedDs(DnsName domain, @Nullable KeySet keys, List<Bytes> statedRdata)
+      throws SQLException, IOException {
+    return readDs(domain)
+        .filter(ds -> resolverAddress != null || (keys != null && !keys.isSatisfiedBy(domain, ds)))
+        .orElse(statedRdata);
+  }
+
   private Optional<List<Bytes>> readHostedDs(DnsName domain) throws SQLException {
     List<DnsName> ancestors = new ArrayList<>();
     for (DnsName name = domain; !name.isRoot(); ancestors.add(name)) {

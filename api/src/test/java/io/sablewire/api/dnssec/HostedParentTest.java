@@ -1,5 +1,8 @@
 package io.sablewire.api.dnssec;
 
+import io.sablewire.core.dnssec.KeySet;
+import io.sablewire.store.proto.StoreRpc.Site;
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -90,13 +93,38 @@ class HostedParentTest {
     }
   }
 
+  /** The parent that resolvers use may be at another provider, and still have the DS. */
+  @Test
+  void letsAHostedParentOnlyContradictTheClient() throws Exception {
+    Zone parent = createSignedZone("copy.test");
+    putRecord(parent, "child.copy.test", Type.NS, "ns.example.");
+    DnsName child = DnsName.parse("child.copy.test");
+    KeySet keys = generateKeys().switchOff();
+    List<Bytes> dsRdata = List.of(RdataCodec.parse(Type.DS, DS));
+    ParentReader reader = new ParentReader(new ZoneQueries(fixture.database), null);
+
+    assertThat(reader.provesDs(child, keys)).isFalse();
+    assertThat(reader.resolveStatedDs(child, keys, dsRdata)).isEqualTo(dsRdata);
+    assertThat(reader.resolveStatedDs(child, keys, List.of())).isEmpty();
+    putRecord(parent, "child.copy.test", Type.DS, DS);
+    assertThat(reader.resolveStatedDs(child, keys, List.of())).isEqualTo(dsRdata);
+  }
+
   private static Optional<List<Bytes>> readDs(String domain) throws Exception {
     return new ParentReader(new ZoneQueries(fixture.database), null).readDs(DnsName.parse(domain));
   }
 
-  private static Zone createSignedZone(String domain) throws Exception {
+  private static KeySet generateKeys() {
     SecretCipher cipher = SecretCipher.parseKeyFile("key", SecretCipher.generateKeyFile());
-    KeyCommand command = new KeyCommand.SwitchOn(new KeyGenerator(cipher).generateKeySet());
+    Site site =
+        Site.newBuilder()
+            .addDnssecKeyIds(HexFormat.fromHexDigitsToLong(cipher.getPrimaryKeyId()))
+            .build();
+    return new KeyGenerator(cipher, new EdgeKeyCheck(() -> List.of(site))).generateKeySet();
+  }
+
+  private static Zone createSignedZone(String domain) throws Exception {
+    KeyCommand command = new KeyCommand.SwitchOn(generateKeys());
     ZoneTarget target = new ZoneTarget(fixture.createZone(domain).id(), null);
     return fixture.execute(new WriteRequest.UpdateZone(target, null, command.toPatch())).zone();
   }

@@ -1,5 +1,7 @@
 package io.sablewire.edge.replication;
 
+import io.sablewire.runtime.SecretCipher;
+import java.util.HexFormat;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Multiset;
@@ -50,6 +52,7 @@ public final class NodeStatus {
   private volatile @Nullable Heartbeat parentHeartbeat;
   private volatile int pathDelayMicros;
   private volatile BooleanSupplier isDrained = () -> false;
+  private volatile List<Long> dnssecKeyIds = List.of();
   private volatile Loss loss = new Loss(0, 0);
   private volatile Duration queueDelay = Duration.ZERO;
   private volatile long heartbeatNanos = System.nanoTime();
@@ -90,6 +93,11 @@ public final class NodeStatus {
 
   public void setDrainedSource(BooleanSupplier source) {
     isDrained = source;
+  }
+
+  /** Reports the key ids of {@code cipher}, so that API nodes encrypt under no other key. */
+  public void setDnssecCipher(SecretCipher cipher) {
+    dnssecKeyIds = cipher.getKeyIds().stream().map(HexFormat::fromHexDigitsToLong).toList();
   }
 
   public DataAge getDataAge() {
@@ -300,6 +308,7 @@ public final class NodeStatus {
         .setHasFreeSlot(hasFreeSlot)
         .setIsReachable(true)
         .setIsDrained(isDrained.getAsBoolean())
+        .addAllDnssecKeyIds(dnssecKeyIds)
         .setLogId(logId)
         .setLostPosition(getLostPosition(logId))
         .setIsOutdated(isOutdated())

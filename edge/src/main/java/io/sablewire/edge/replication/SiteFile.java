@@ -84,6 +84,7 @@ public record SiteFile(Path file, Subtree subtree, List<HostAndPort> configuredR
                     .setName(site.getName())
                     .setAddress(site.getAddress())
                     .setParent(site.getParent())
+                    .addAllDnssecKeyIds(site.getDnssecKeyIdsList())
                     .build())
         .collect(Collectors.toSet());
   }

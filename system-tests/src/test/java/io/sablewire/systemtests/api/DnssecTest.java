@@ -11,7 +11,6 @@ import com.google.common.collect.Lists;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.cli.client.RRsetEdit;
-import io.sablewire.core.KnownBug;
 import io.sablewire.edge.dns.RandomZone;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.runtime.SecretCipher;
@@ -40,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.xbill.DNS.DClass;
 import org.xbill.DNS.Flags;
 import org.xbill.DNS.Message;
 import org.xbill.DNS.Name;
@@ -222,6 +222,7 @@ class DnssecTest {
     String confirmation = "{'ds':['%s']}".formatted(listDs(zone).getFirst());
     operator.send("POST", zone.getPath() + "/confirm-ds", confirmation).expectStatus(409);
     publishDs(zone);
+    operator.send("POST", zone.getPath() + "/confirm-ds", confirmation).expectStatus(200);
     validateUntil(zone, "signed");
     assertThat(listStrings(readKeys(zone), "dnskeys"))
         .hasSize(2)
@@ -233,6 +234,7 @@ class DnssecTest {
     validateUntil(zone, "awaiting_ds_removal");
     waitUntilInSync(
         parent, api.editRRsets(parent.id(), List.of(RRsetEdit.remove(zone.name(), "DS"))).join());
+    operator.send("POST", zone.getPath() + "/confirm-ds", "{'ds':[]}").expectStatus(200);
     JsonNode keys;
     do {
       keys = readKeys(zone);
@@ -372,20 +374,33 @@ class DnssecTest {
   }
 
   @Test
-  @KnownBug("dnssec-1")
-  @Order(Integer.MAX_VALUE) // Unbound remembers the failure of its only server.
-  void keepsAnsweringIfOnlyTheApiNodeHasTheNewEncryptionKey() throws Exception {
+  @Order(Integer.MAX_VALUE) // Restarts nodes.
+  void createsNoKeyUntilTheEdgeNodeHasTheNewEncryptionKey() throws Exception {
     Zone zone = createZone("rotated." + PARENT, Map.of());
     Path keyFile = cluster.getDirectory().resolve("secrets/encryption-key");
     Files.writeString(keyFile, SecretCipher.generateKeyFile() + Files.readString(keyFile));
-    try {
-      restartNode("api-1");
-      // A refusal and a signed answer would both be correct.
-      cluster.runSablewire("dnssec", "enable", zone.name(), "--wait");
-      assertThat(validators.queryUnbound(zone.name(), Type.SOA).getRcode()).isZero();
-    } finally {
-      restartNode("edge-1");
-    }
+    restartNode("api-1");
+
+    waitUntilRefused("PATCH", "/v1/zones/" + zone.id(), "{'settings':{'dnssec':true}}");
+    waitUntilRefused("POST", parent.getPath() + "/rollover", "{'key':'zsk'}");
+    assertThat(readKeys(zone).get("state").asText()).isEqualTo("off");
+
+    restartNode("edge-1");
+    cluster.runSablewire("dnssec", "enable", zone.name(), "--wait").requireOutput();
+    Message query =
+        Message.newQuery(Record.newRecord(Name.fromString(zone.name()), Type.SOA, DClass.IN));
+    assertThat(DnsQueries.sendDnssecQuery(edgeAddress, query).getSection(Section.ANSWER))
+        .map(Record::getType)
+        .containsExactly(Type.SOA, Type.RRSIG);
+  }
+
+  /** The API node refuses for another reason until the edge node's first report. */
+  private void waitUntilRefused(String method, String path, String body) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> operator.send(method, path, body).expectStatus(503).toString(),
+            problem -> problem.contains("1 edge nodes lack key_id="));
   }
 
   private void restartNode(String name) throws Exception {
