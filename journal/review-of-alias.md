@@ -31,6 +31,18 @@ The cost of keeping it: on a connection whose queue is 1 s old, a query for a co
 
 - NODATA had the zone's negative TTL, which could exceed the target's. The SOA and the NSEC now have the lowest TTL of the chain (`AliasAnswerTest`).
 - `notify_targets` could be set on a zone with an ALIAS. An index would need a migration that rewrites the segments of every large zone, so that write scans the zone first (`AliasTest`): 0.7 s for 800,000 records, in one run.
-  An ALIAS that is added during the scan, or restored by a rollback, still passes; transfers then get REFUSED.
 - A transfer checks its first page, up to 32,768 RRsets or 1 MiB, before its first message. A scan of more would delay that message for every large zone.
 - A local cluster dropped the documentation ranges and served loopback. It now does the reverse; the API's `--allowed-networks`, which allows connections, is unchanged.
+
+## An ALIAS beside `notify_targets`
+
+The scan ran outside the transaction, and only for the setting. `AliasPolicy` now decides under the domain lock, and `NotifyAliasTest` has each order.
+
+| Write | Rule |
+| --- | --- |
+| The setting | The history since the scanned version must be listed and add no ALIAS. Otherwise 429 or 422 |
+| An import or a large revert | It has read every name, and tells its commit whether one has an ALIAS |
+| A rollback, also past a deletion | If the zone has targets, the transaction refuses it once; the point is scanned, and the write repeated |
+
+Requiring the scanned version itself would never succeed in a busy zone, and refusing every rollback to before the setting would block recoveries that need no ALIAS.
+The price is a scan before each rollback of a zone with targets: by the figure above, about a minute for 60M records. That was not measured.

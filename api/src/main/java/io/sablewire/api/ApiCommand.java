@@ -1,6 +1,5 @@
 package io.sablewire.api;
 
-import io.sablewire.api.dnssec.EdgeKeyCheck;
 import com.google.common.base.Ticker;
 import com.google.common.net.HostAndPort;
 import io.sablewire.api.auth.AccountRegistry;
@@ -11,6 +10,7 @@ import io.sablewire.api.auth.RevocationReconciler;
 import io.sablewire.api.cloudflare.CloudflareRoutes;
 import io.sablewire.api.dnssec.DnssecOptions;
 import io.sablewire.api.dnssec.DnssecRoutes;
+import io.sablewire.api.dnssec.EdgeKeyCheck;
 import io.sablewire.api.dnssec.KeyGenerator;
 import io.sablewire.api.dnssec.KeyScheduler;
 import io.sablewire.api.dnssec.SwitchingWriter;
@@ -207,11 +207,11 @@ public final class ApiCommand implements Callable<Integer> {
 
     node.startThread(
         "revocation-reconciler", new RevocationReconciler(revocations, accounts)::runChecks);
-    KeyGenerator keyGenerator = new KeyGenerator(cipher.deriveDnssecCipher(), new EdgeKeyCheck(store::listSites));
+    KeyGenerator keyGenerator =
+        new KeyGenerator(cipher.deriveDnssecCipher(), new EdgeKeyCheck(store::listSites));
+    ZoneWriter aliasWriter = new AliasCheckingWriter(writer, database);
     ZoneWriter settingsWriter =
-        checkAddresses.apply(
-            new AliasCheckingWriter(
-                addDefaults.apply(new SwitchingWriter(writer, keyGenerator)), database));
+        checkAddresses.apply(addDefaults.apply(new SwitchingWriter(aliasWriter, keyGenerator)));
     ZoneQueries zones = new ZoneQueries(database);
     StatusReader statusReader = new StatusReader(store, zones);
     KeyScheduler keyScheduler = new KeyScheduler(writer, zones, statusReader, dnssecOptions);
@@ -221,7 +221,12 @@ public final class ApiCommand implements Callable<Integer> {
     AccountRegistry registry = new AccountRegistry(accounts);
     ZoneFileRoutes zoneFiles =
         ZoneFileRoutes.start(
-            node, database, writer, dataDirectory, importOptions, authenticator::createTokenCheck);
+            node,
+            database,
+            aliasWriter,
+            dataDirectory,
+            importOptions,
+            authenticator::createTokenCheck);
     AddressPolicy addressPolicy = transferOptions.createAddressPolicy();
     SecondaryZones secondaries =
         new SecondaryZones(
@@ -248,7 +253,7 @@ public final class ApiCommand implements Callable<Integer> {
             zoneFiles,
             new CloudflareRoutes(settingsWriter, database, registry, zoneFiles),
             new RollbackRoutes(
-                writer, zoneFiles.getJobs(), database, importOptions.getRollbackRetention()),
+                aliasWriter, zoneFiles.getJobs(), database, importOptions.getRollbackRetention()),
             new HistoryRoutes(writer, database, zoneFiles.getJobs()),
             new DnssecRoutes(writer, zones, keyGenerator, dnssecOptions),
             new AliasRoutes(zones, store.createAliasClient()),

@@ -1,11 +1,11 @@
 package io.sablewire.edge;
 
-import io.sablewire.store.DrainProof;
 import com.google.common.net.HostAndPort;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import io.sablewire.edge.rpc.Calls;
 import io.sablewire.runtime.Token;
+import io.sablewire.store.DrainProof;
 import io.sablewire.store.proto.DrainGrpc;
 import io.sablewire.store.proto.StoreRpc.DrainReply;
 import io.sablewire.store.proto.StoreRpc.DrainRequest;
@@ -70,12 +70,15 @@ final class DrainSwitch extends DrainGrpc.DrainImplBase {
           .withDescription("The node at this address has name=" + nodeName)
           .asRuntimeException();
     }
-    if (token == null || request.getProofsList().stream().noneMatch(DrainProof.computeProof(token, address, request.getIsDrained())::matches)) {
+    if (token == null
+        || request.getProofsList().stream()
+            .noneMatch(DrainProof.computeProof(token, address, request.getIsDrained())::matches)) {
       throw Status.PERMISSION_DENIED
           .withDescription(
               token == null
                   ? "The node has no --drain-token-file"
-                  : "The request is not signed with the node's --drain-token-file for address=" + address)
+                  : "The request is not signed with the node's --drain-token-file for address="
+                      + address)
           .asRuntimeException();
     }
     try (FileChannel directoryChannel = FileChannel.open(directory)) {

@@ -1,6 +1,5 @@
 package io.sablewire.edge;
 
-import io.sablewire.runtime.SecretCipher;
 import com.google.common.base.Ticker;
 import io.grpc.BindableService;
 import io.grpc.Server;
@@ -37,6 +36,7 @@ import io.sablewire.edge.transfer.ReplicaDemand;
 import io.sablewire.runtime.KafkaOptions;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
+import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.UsageException;
 import io.sablewire.runtime.dns.DnsServer;
 import io.sablewire.runtime.dns.DnsServerLimits;
@@ -83,7 +83,11 @@ public final class EdgeCommand implements Callable<Integer> {
     StoreTransport transport = StoreTransport.fromOptions(nodeOptions);
     Path directory = lockDataDirectory(node);
     DrainSwitch drainSwitch =
-        new DrainSwitch(nodeOptions.getName(), options.getAdvertisedAddress(), options.readDrainToken(), directory);
+        new DrainSwitch(
+            nodeOptions.getName(),
+            options.getAdvertisedAddress(),
+            options.readDrainToken(),
+            directory);
     node.addReadinessCheck(Node.UNDRAINED_CHECK, () -> !drainSwitch.isDrained());
     node.startThread("drain-switch", drainSwitch::runPolls);
     node.setStopDelay(Duration.ofSeconds(options.stopDelaySeconds));

@@ -1,9 +1,8 @@
 package io.sablewire.edge;
 
-import io.sablewire.store.StoreUnavailableException;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.HostAndPort;
 import io.grpc.BindableService;
@@ -14,6 +13,7 @@ import io.sablewire.runtime.Token;
 import io.sablewire.store.DrainProof;
 import io.sablewire.store.StoreClient;
 import io.sablewire.store.StoreTransport;
+import io.sablewire.store.StoreUnavailableException;
 import io.sablewire.store.proto.DrainGrpc;
 import io.sablewire.store.proto.StoreRpc.DrainReply;
 import io.sablewire.store.proto.StoreRpc.DrainRequest;

@@ -1,6 +1,5 @@
 package io.sablewire.systemtests;
 
-import io.sablewire.store.DrainProof;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import io.sablewire.cli.client.DnsProbe;
 import io.sablewire.launcher.node.NodeProcess;
 import io.sablewire.launcher.node.Secret;
 import io.sablewire.runtime.Token;
+import io.sablewire.store.DrainProof;
 import io.sablewire.store.StoreTransport;
 import io.sablewire.store.proto.DrainGrpc;
 import io.sablewire.store.proto.StoreRpc.DrainRequest;
@@ -82,9 +82,7 @@ final class DrainSiteTest {
             .addProofs(DrainProof.computeProof(clusterToken, rootAddress, true).value())
             .addProofs(DrainProof.computeProof(relayToken, rootAddress, true).value())
             .build();
-    ManagedChannel channel =
-        new StoreTransport(clusterToken, null)
-            .openChannel(rootAddress);
+    ManagedChannel channel = new StoreTransport(clusterToken, null).openChannel(rootAddress);
     try {
       assertThatThrownBy(
               () ->

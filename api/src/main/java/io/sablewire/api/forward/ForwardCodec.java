@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBuf;
 import io.sablewire.api.auth.CredentialCheck;
+import io.sablewire.api.write.AliasPolicy;
 import io.sablewire.api.write.RetryGuard;
 import io.sablewire.api.write.Watermark;
 import io.sablewire.api.write.WriteException;
@@ -70,7 +71,8 @@ final class ForwardCodec {
     if (!(request instanceof PatchRRsets edit)) {
       return request instanceof UpdateZone update
           && update.status() == null
-          && !update.settings().has(KeyCommand.PATCH_MEMBER);
+          && !update.settings().has(KeyCommand.PATCH_MEMBER)
+          && !update.settings().has(AliasPolicy.SCANNED_VERSION_MEMBER);
     }
     int byteCount = 0;
     for (RRsetPatch patch : edit.patches()) {

@@ -1,6 +1,5 @@
 package io.sablewire.api.history;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
@@ -154,8 +153,8 @@ public final class ZoneReverter {
         GenerationLoader.createGeneration(
             database, zone.id(), SegmentStore.isPacked(baseGeneration));
     try (var _ = loader.startHeartbeat()) {
-      ImportDifferences differences =
-          new GenerationCopier(database, plan).copyNames(loader, original.isAbandoned());
+      GenerationCopier copier = new GenerationCopier(database, plan);
+      ImportDifferences differences = copier.copyNames(loader, original.isAbandoned());
       long rrsetCount = loader.getRRsetCount();
       if (!allowsMassDeletion) {
         checkDeletions(zone, differences, rrsetCount);
@@ -186,7 +185,7 @@ public final class ZoneReverter {
                         original.withGuard(original.guard().restartTimeout()),
                         loader.getGeneration(),
                         rrsetCount,
-                        JsonNodeFactory.instance.objectNode(),
+                        copier.createCommitPatch(),
                         job,
                         differences))
                 .join()

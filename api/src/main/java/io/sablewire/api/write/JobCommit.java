@@ -168,9 +168,9 @@ public record JobCommit(
   /** Merges the remaining edits of {@code zone}, whose job {@link #checkJob} has accepted. */
   static LastRound computeLastRound(WorkingSet rows, Zone zone, SwitchGeneration request) {
     JobCommit job = request.job();
+    ObjectNode settings = request.settings().deepCopy().without(AliasPolicy.HAS_ALIAS_MEMBER);
     if (job == null || job.edits == null) {
-      return new LastRound(
-          List.of(), request.settings(), List.of(), request.differences(), Summary.NONE);
+      return new LastRound(List.of(), settings, List.of(), request.differences(), Summary.NONE);
     }
     KeptEdits edits = job.edits;
     EditPage page = requireNonNull(rows.getImportJobs().findEdits(zone.id()));
@@ -194,7 +194,6 @@ public record JobCommit(
         records.add(mergeName(rows, zone, request, name, types.get(name), conflicts));
       }
     }
-    ObjectNode settings = request.settings().deepCopy();
     Set<String> editedSettings = edits.listSettingNames(page);
     List<String> keptSettings =
         ImmutableList.copyOf(settings.fieldNames()).stream()

@@ -67,6 +67,10 @@ final class RestoreZoneOperation extends WriteOperation<RestoreZone> {
             && zone.status().isOwner()
             && Ownership.findHiddenOwner(rows, zone, deleted.account()) == null;
 
+    // The deletion's own point has the records that the settings were valid with.
+    AliasPolicy.checkRollback(
+        deleted.withGeneration(point.generation(), point.rrsetCount()).zone(),
+        request.isScannedForAlias() || request.version() == deleted.version());
     quotas.admitWrite(
         request,
         () ->

@@ -1,5 +1,6 @@
 package io.sablewire.api.write;
 
+import static io.sablewire.api.write.AliasPolicy.hasNotifyTargets;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -183,10 +184,6 @@ record ResultFactory(WorkingSet rows) {
       throw new InvalidInputException(
           "A zone with flatten_cnames cannot be transferred, so it cannot have notify_targets");
     }
-  }
-
-  private static boolean hasNotifyTargets(Zone zone) {
-    return !zone.settings().getValue(Setting.NOTIFY_TARGETS, Setting.Input.NONE).isEmpty();
   }
 
   /** Token 0 is reserved for version 0. */

@@ -60,6 +60,7 @@ final class RollBackOperation extends WriteOperation<RollBack> {
     WriteResult result = RollbackTarget.createResult(rows, row, point, patch);
     JobCommit.checkJob(rows, request.target().zoneId(), request.job());
     getTarget().checkRecordIdCount(rows);
+    AliasPolicy.checkRollback(result.zone(), request.isScannedForAlias());
     return result;
   }
 

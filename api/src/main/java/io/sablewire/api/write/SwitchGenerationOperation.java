@@ -71,6 +71,7 @@ final class SwitchGenerationOperation extends WriteOperation<SwitchGeneration> {
     if (!keepsEdits()) {
       PresignedPolicy.checkEditable(live.zone());
     }
+    AliasPolicy.checkSwitch(live.zone(), request.settings());
     JobCommit.LastRound round = JobCommit.computeLastRound(rows, live.zone(), request);
     lastRound = round;
     ZoneRow row =

@@ -214,9 +214,20 @@ public sealed interface WriteRequest {
    *
    * @param skipsRecordIds whether ids, comments and tags are not restored
    * @param job as in {@link SwitchGeneration}
+   * @param isScannedForAlias whether the point is known to have no ALIAS; see {@link AliasPolicy}
    */
-  record RollBack(ZoneTarget target, long version, boolean skipsRecordIds, @Nullable JobCommit job)
+  record RollBack(
+      ZoneTarget target,
+      long version,
+      boolean skipsRecordIds,
+      @Nullable JobCommit job,
+      boolean isScannedForAlias)
       implements ZoneWrite {
+    public RollBack(
+        ZoneTarget target, long version, boolean skipsRecordIds, @Nullable JobCommit job) {
+      this(target, version, skipsRecordIds, job, false);
+    }
+
     public RollBack(ZoneTarget target, long version, boolean skipsRecordIds) {
       this(target, version, skipsRecordIds, null);
     }
@@ -237,14 +248,25 @@ public sealed interface WriteRequest {
    *
    * @param restoresStatus whether a former owner becomes one again, unless that is a takeover
    * @param skipsRecordIds whether ids, comments and tags stay with the deleted zone
+   * @param isScannedForAlias as in {@link RollBack}
    */
   record RestoreZone(
       ZoneTarget target,
       DnsName domain,
       long version,
       boolean restoresStatus,
-      boolean skipsRecordIds)
+      boolean skipsRecordIds,
+      boolean isScannedForAlias)
       implements ZoneWrite {
+    public RestoreZone(
+        ZoneTarget target,
+        DnsName domain,
+        long version,
+        boolean restoresStatus,
+        boolean skipsRecordIds) {
+      this(target, domain, version, restoresStatus, skipsRecordIds, false);
+    }
+
     public RestoreZone(ZoneTarget target, DnsName domain, long version, boolean restoresStatus) {
       this(target, domain, version, restoresStatus, false);
     }

@@ -2,16 +2,20 @@ package io.sablewire.api.zonefile;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import io.sablewire.api.history.RevertPlan;
 import io.sablewire.api.http.ApiException;
+import io.sablewire.api.write.AliasPolicy;
 import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.bulk.GenerationLoader;
 import io.sablewire.zonedb.history.ChangeCounts;
@@ -43,6 +47,7 @@ public final class GenerationCopier {
   private long addedCount;
   private long changedCount;
   private long removedCount;
+  private boolean hasAlias;
 
   public GenerationCopier(ZoneDatabase database, RevertPlan plan) {
     this.plan = plan;
@@ -75,6 +80,7 @@ public final class GenerationCopier {
               409,
               "The zone was signed elsewhere at that version, and a revert restores no SOA and NS: roll its import back, or import the signed file");
         }
+        hasAlias |= !name.listRdata(RecordTypes.ALIAS).isEmpty();
         compareName(name);
         loader.addName(name);
       }
@@ -86,6 +92,12 @@ public final class GenerationCopier {
     return differences
         .finish(live.minVersion(), new ChangeCounts(addedCount, changedCount, removedCount))
         .withRevertedVersion(plan.getVersion());
+  }
+
+  /** Returns the settings patch for the switch to the generation, after {@link #copyNames}. */
+  public ObjectNode createCommitPatch() {
+    ObjectNode patch = JsonNodeFactory.instance.objectNode();
+    return hasAlias ? patch.put(AliasPolicy.HAS_ALIAS_MEMBER, true) : patch;
   }
 
   private void compareName(NameRecords copied) {

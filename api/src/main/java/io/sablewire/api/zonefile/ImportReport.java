@@ -2,6 +2,7 @@ package io.sablewire.api.zonefile;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sablewire.api.write.AliasPolicy;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.InvalidInputException;
@@ -153,6 +154,15 @@ final class ImportReport {
       throw new InvalidInputException(
           "The file has an ALIAS, but the zone has notify_targets, and a zone with an ALIAS cannot be transferred");
     }
+  }
+
+  /**
+   * Lets the commit repeat {@link #checkNotifyTargets}, since the setting may change until then.
+   */
+  ObjectNode createCommitPatch() {
+    return hasAlias
+        ? getSettings().deepCopy().put(AliasPolicy.HAS_ALIAS_MEMBER, true)
+        : getSettings();
   }
 
   void markCloudflareFile() {

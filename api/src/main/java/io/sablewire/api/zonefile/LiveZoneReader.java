@@ -11,6 +11,7 @@ import io.sablewire.core.keys.KeyRange;
 import io.sablewire.core.keys.NameList;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
+import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.Zone;
 import io.sablewire.runtime.Backoff;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation the generation to scan; null for the one that is live in each snapshot
  */
-record LiveZoneReader(
+public record LiveZoneReader(
     ZoneDatabase database,
     DnsName domain,
     long zoneId,
@@ -59,6 +60,13 @@ record LiveZoneReader(
                 database, domain, zoneId, snapshot.readDomain(domain).version().number(), null);
           }
         });
+  }
+
+  /** Returns the names of the generation of {@code zone}, which need not be live, in key order. */
+  public static Iterator<NameRecords> scanGeneration(ZoneDatabase database, Zone zone) {
+    long version = open(database, zone.domain(), zone.id()).minVersion;
+    return new LiveZoneReader(database, zone.domain(), zone.id(), version, zone.generation())
+        .scanRange(new KeyRange(Bytes.EMPTY, NameKey.UPPER_BOUND));
   }
 
   private record VersionedPage(NameList names, Bytes next, long version) {}

@@ -395,7 +395,7 @@ final class ZoneImporter implements AutoCloseable {
           new ImportPlan.LoadedFile(
               getChecksum(),
               rrsetCount,
-              loadReport.getSettings(),
+              loadReport.createCommitPatch(),
               names == null ? null : names.stream().map(name -> name.bytes().toHex()).toList(),
               ImportPlan.LoadedFile.encodeRRsets(differences.listRRsets()),
               ImportResult.create(false, job.startVersion().number(), counts, loadReport)),

@@ -1,8 +1,5 @@
 package io.sablewire.api.dnssec;
 
-import io.sablewire.core.dnssec.KeySet;
-import io.sablewire.store.proto.StoreRpc.Site;
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -11,16 +8,19 @@ import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.core.dnssec.KeyCommand;
+import io.sablewire.core.dnssec.KeySet;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
 import io.sablewire.core.model.Zone;
 import io.sablewire.core.rdata.RdataCodec;
 import io.sablewire.runtime.SecretCipher;
+import io.sablewire.store.proto.StoreRpc.Site;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.query.ZoneQueries;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;

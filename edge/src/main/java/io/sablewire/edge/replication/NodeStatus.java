@@ -1,7 +1,5 @@
 package io.sablewire.edge.replication;
 
-import io.sablewire.runtime.SecretCipher;
-import java.util.HexFormat;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Multiset;
@@ -9,12 +7,14 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.AtomicLongMap;
 import io.sablewire.core.plan.ScopeKind;
 import io.sablewire.edge.replica.EdgeStore;
+import io.sablewire.runtime.SecretCipher;
 import io.sablewire.runtime.Timeouts;
 import io.sablewire.store.LagTracker;
 import io.sablewire.store.proto.LogFormat.Digest;
 import io.sablewire.store.proto.ReplicationRpc.Heartbeat;
 import io.sablewire.store.proto.StoreRpc.Site;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
