@@ -16,12 +16,19 @@ Runs used a `--small` cluster with two API nodes and a scripted primary, on a sh
 | A lone SOA record in response to an IXFR, on a connection that stayed open, failed every refresh | AXFR follows the timeout |
 | Of 3,000 new zones of one account, 50%, 90%, 99% and all had been requested after 17, 29, 38 and 62 s | A refresh that ends resumes two deferred ones: 10, 15, 20 and 22 s, at a lower load |
 
+## Fixed in a second pass
+
+| Find | Fix | Rejected |
+| --- | --- | --- |
+| While 32 transfers of an account trickled on every API node, its other zones were deferred, and so was their expiry | At most 24 of its downloads may last over 10 s. Further ones fail then, and are retried (`LongDownloadsTest`) | Expiring deferred zones: healthy ones would get SERVFAIL. A higher limit only moves the case |
+| A partition move or a restore restarted the expiry timer | A move copies the timers after its switch, and a restore takes the backup's, unless a primary has confirmed the zone since (`PartitionMoverTest`, `ShardRestoreTest`) | Moving the table: each lease renewal would be captured |
+| After an API node died while it loaded an AXFR, each retry downloaded the zone again: four times in 16 s for 1M records | A claim tells whether the zone has an open job. The refresh then waits up to 15 s for it to end or stall, or fails without a download (`SecondaryStorageTest`) | A query before every transfer |
+
+One run each on a `--small` cluster, which the suite does not repeat: beside 32 trickling transfers, the account's next zone was transferred after 10.0 s. With an open job and no runner, one download followed after 10.3 s.
+
 ## Open
 
-- A partition move or a restore restarts the expiry timer (`PartitionMoverTest`).
-- If an API node dies while it loads an AXFR, the zone is downloaded again at each retry until one can be saved: four times in 16 s for 1M records.
-- While 32 transfers of an account trickle on every API node, its other zones are deferred, and so is their expiry.
-- The lease protocol has no simulation. Backup and restore have no automated test.
+- The lease protocol has no simulation.
 
 ## Tried without a find
 

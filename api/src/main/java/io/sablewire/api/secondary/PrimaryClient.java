@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
@@ -28,7 +29,9 @@ import io.sablewire.core.model.Zone;
 import io.sablewire.core.rdata.AnswerReader;
 import io.sablewire.runtime.SecretCipher;
 import io.sablewire.zonedb.ZoneDatabase;
+import io.sablewire.zonedb.job.ImportJobStore;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletionException;
@@ -54,6 +57,11 @@ final class PrimaryClient {
 
   private static final Duration QUEUE_TIMEOUT = Duration.ofMinutes(1);
 
+  /** Longer than it takes until the import of a dead node counts as stalled. */
+  private static final Duration JOB_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration JOB_POLL_INTERVAL = Duration.ofMillis(250);
+
   /**
    * The SOA and NS records of the apex count against no quota, and small zones need no early check.
    */
@@ -77,6 +85,7 @@ final class PrimaryClient {
   private final SecretCipher cipher;
   private final Counter transferCounter;
   private final Counter byteCounter;
+  private final LongDownloads longDownloads = new LongDownloads();
 
   /** An IXFR holds up to about 20 MiB from the end of its download until its commit. */
   private final TransferSlots ixfrSlots =
@@ -155,6 +164,23 @@ final class PrimaryClient {
     return runTransfer(request, Type.AXFR, new TransferFraming(zone.domain(), clientSerial));
   }
 
+  /** The import of an earlier refresh, as of a node that has died, would refuse the download. */
+  void awaitRunningJob(ZoneTarget target) throws SQLException, InterruptedException {
+    awaitRunningJob(new ImportJobStore(database), target, JOB_TIMEOUT);
+  }
+
+  @VisibleForTesting
+  static void awaitRunningJob(ImportJobStore jobs, ZoneTarget target, Duration timeout)
+      throws SQLException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (jobs.hasRunningJob(target.zoneId())) {
+      if (stopwatch.elapsed().compareTo(timeout) >= 0 || target.isAbandoned().getAsBoolean()) {
+        throw new TransferException("An earlier transfer is still being imported");
+      }
+      Thread.sleep(JOB_POLL_INTERVAL);
+    }
+  }
+
   private static boolean allowsFallback(RuntimeException error) {
     return error.getCause() instanceof WriteException refusal
         ? refusal.getReason() == WriteException.Reason.INVALID
@@ -211,8 +237,10 @@ final class PrimaryClient {
     Supplier<IntConsumer> quota =
         Suppliers.memoize(
             () -> ImportQuota.createCounter(database, request.target(), Long.MAX_VALUE));
-    try (PrimaryExchange exchange = sendQuery(request, type)) {
+    try (LongDownloads.Download download = longDownloads.startDownload(request.getAccount());
+        PrimaryExchange exchange = sendQuery(request, type)) {
       while (!framing.isComplete()) {
+        download.checkTime(stopwatch.elapsed());
         byte[] message = exchange.readMessage();
         byteCounter.inc(message.length);
         long precedingCount = framing.getRecordCount();

@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
 /** Claims the due secondary zones of each shard, and refreshes each on a virtual thread. */
 final class RefreshScheduler {
   static final int MAX_RUNNING_COUNT = 2048;
+  static final int MAX_ACCOUNT_RUNNING_COUNT = 32;
 
   private static final Logger LOG = LoggerFactory.getLogger(RefreshScheduler.class);
-  private static final int MAX_ACCOUNT_RUNNING_COUNT = 32;
   private static final int MAX_CLAIM_COUNT = 256;
   private static final int MAX_REQUESTED_REFRESHES_PER_SECOND = 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);

@@ -158,6 +158,9 @@ final class ZoneRefresh {
         serial = services.client().readSerial(request);
       }
       if (isForced || Serials.isNewer(serial, zone.serial())) {
+        if (claim.hasImportJob()) {
+          services.client().awaitRunningJob(request.target());
+        }
         serial = services.client().transferZone(request, isForced);
         needsAxfr = false;
         row = readZone(services, claim);

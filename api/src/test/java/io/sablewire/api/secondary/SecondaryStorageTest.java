@@ -15,14 +15,17 @@ import io.sablewire.runtime.dns.AddressPolicy;
 import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.TestPostgres;
 import io.sablewire.zonedb.history.Actor;
+import io.sablewire.zonedb.job.ImportJobStore;
 import io.sablewire.zonedb.query.ZoneQueries;
 import io.sablewire.zonedb.transfer.RefreshQueue;
 import io.sablewire.zonedb.transfer.RefreshQueue.Claim;
 import io.sablewire.zonedb.transfer.RefreshQueue.Outcome;
+import io.sablewire.zonedb.write.RequestId;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,6 +122,22 @@ class SecondaryStorageTest {
     queue.deferClaims(shard, List.of(claimZone().lease()));
     assertThat(queue.storeOutcome(shard, running.lease(), SUCCESS)).isTrue();
     assertThat(claimZone().lease().zoneId()).isEqualTo(zone.id());
+  }
+
+  @Test
+  void startsNoDownloadUntilTheImportOfADeadNodeHasStalled() throws Exception {
+    ImportJobStore jobs = new ImportJobStore(fixture.database);
+    ZoneTarget target = new ZoneTarget(zone.id(), null);
+    assertThat(jobs.startJob(zone.id(), new RequestId(UUID.randomUUID(), 0), null)).isPresent();
+    assertThat(claimZone().hasImportJob()).isTrue();
+    String setActiveTime = "UPDATE import_jobs SET active_at = now() + ?::interval RETURNING 1";
+
+    fixture.queryTexts(zone, setActiveTime, "1 hour");
+    assertThatThrownBy(() -> PrimaryClient.awaitRunningJob(jobs, target, Duration.ZERO))
+        .hasMessageContaining("still being imported");
+
+    fixture.queryTexts(zone, setActiveTime, "-11 seconds");
+    PrimaryClient.awaitRunningJob(jobs, target, Duration.ZERO);
   }
 
   @Test

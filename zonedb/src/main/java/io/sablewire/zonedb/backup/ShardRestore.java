@@ -1,6 +1,7 @@
 package io.sablewire.zonedb.backup;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Joiner;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.Partitions;
 import io.sablewire.core.store.DomainState;
@@ -12,6 +13,7 @@ import io.sablewire.zonedb.Shard;
 import io.sablewire.zonedb.SqlErrors;
 import io.sablewire.zonedb.StoredMap;
 import io.sablewire.zonedb.history.HistoryBlocks;
+import io.sablewire.zonedb.move.ExpiryTimers;
 import io.sablewire.zonedb.move.Move;
 import io.sablewire.zonedb.move.MovedTable;
 import io.sablewire.zonedb.write.StalledSessions;
@@ -36,6 +38,8 @@ public final class ShardRestore implements AutoCloseable {
 
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration LOCK_RETRY_TIMEOUT = Duration.ofMinutes(5);
+  private static final String RESTORED_TIMERS =
+      "(SELECT * FROM staged_zone_refreshes WHERE zone_id IN (SELECT id FROM staged_zones))";
 
   private final Shard shard;
   private final Connection connection;
@@ -84,6 +88,7 @@ public final class ShardRestore implements AutoCloseable {
     }
     createStagingTable("changes");
     createStagingTable("signed_updates");
+    createStagingTable("zone_refreshes");
     long formatUpgradeTime = 0;
     List<Integer> partitionsWithoutSerials = new ArrayList<>();
     for (ShardDump dump : dumps) {
@@ -107,6 +112,7 @@ public final class ShardRestore implements AutoCloseable {
         stagePartitions(tools, file, tables, common);
         stageChanges(tools, file, common);
         stageSignedUpdates(tools, file, common);
+        stageExpiryTimers(tools, file, common);
         if (!dump.schemaVersion().protectsRollbackPoints()) {
           withholdIncompletePoints(tools, file, common, formatUpgradeTime);
         }
@@ -229,6 +235,7 @@ public final class ShardRestore implements AutoCloseable {
     executeSql(RestoreSql.FAIL_IMPORT_JOBS);
     executeSql(RestoreSql.DELETE_ROWS);
     executeSql(RestoreSql.INSERT_ROWS);
+    executeSql(ExpiryTimers.formatUpdate(RESTORED_TIMERS));
     executeSql(RestoreSql.REPLACE_HISTORY);
     new Pipeline()
         .addCommand(
@@ -316,6 +323,15 @@ public final class ShardRestore implements AutoCloseable {
             + readTable("signed_updates").formatPartitionFilter(selected);
     tools.loadTableIfPresent(
         connection, file, "signed_updates", "staged_signed_updates", condition);
+  }
+
+  /** The backups of earlier releases lack this table. */
+  private void stageExpiryTimers(DumpTools tools, Path file, List<Integer> selected)
+      throws IOException, SQLException {
+    String condition = "zone_id & 255 IN (%s)".formatted(Joiner.on(',').join(selected));
+    tools.loadTableIfPresent(
+        connection, file, "zone_refreshes", "staged_zone_refreshes", condition);
+    executeSql("ANALYZE staged_zone_refreshes");
   }
 
   private List<Integer> readStablePartitions() throws SQLException {

@@ -288,6 +288,14 @@ public final class ImportJobStore {
         .findAny();
   }
 
+  /** Returns whether the zone has a job that another import cannot replace. */
+  public boolean hasRunningJob(long zoneId) throws SQLException {
+    String sql =
+        "SELECT 1 FROM import_jobs WHERE zone_id = ? AND ended_at IS NULL AND NOT (%s)"
+            .formatted(IS_STALLED);
+    return !queryRows(zoneId, sql, _ -> true, zoneId).isEmpty();
+  }
+
   /** Returns the zone's newest jobs, newest first. */
   public List<ImportJob> listJobs(long zoneId) throws SQLException {
     return queryRows(

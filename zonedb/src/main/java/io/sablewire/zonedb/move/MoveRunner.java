@@ -210,6 +210,7 @@ final class MoveRunner {
     reclaimReturnedPartitions(activated.merge(database.getPartitionMap(), _ -> true));
     listener.onEvent(move, Event.ACTIVATED, "");
     publishMap(switched);
+    ExpiryTimers.copyTimers(source, target, move.partitions());
     if (target.takeOver(move)) {
       target.deleteMove();
     }

@@ -56,6 +56,7 @@ public final class RefreshQueue {
         lease_id = CASE WHEN is_owned THEN ? ELSE 0 END, poll_at = CASE WHEN claimed_mask > 0 THEN poll_at END
       FROM due WHERE zone_id = id
       RETURNING zone_id, account, is_owned, claimed_mask, needs_axfr, failure_count,
+        EXISTS (SELECT FROM import_jobs AS job WHERE job.zone_id = due.id AND ended_at IS NULL OFFSET 0) AS has_job,
         (extract(epoch FROM expires_at - now()) * 1000)::bigint AS remaining_millis
       """;
 
@@ -131,6 +132,7 @@ public final class RefreshQueue {
    * @param isOwned false if the zone is another shard's, and must be skipped
    * @param notifiedMask has bit i if primary i has sent a NOTIFY since the last claim; 0 if the
    *     refresh time has ended
+   * @param hasImportJob whether the import of an earlier refresh has not ended
    * @param timeToExpiry null if the expiry timer has not started
    */
   public record Claim(
@@ -140,6 +142,7 @@ public final class RefreshQueue {
       int notifiedMask,
       boolean needsAxfr,
       int failureCount,
+      boolean hasImportJob,
       @Nullable Duration timeToExpiry) {}
 
   /**
@@ -179,6 +182,7 @@ public final class RefreshQueue {
               row.getInt("claimed_mask"),
               row.getBoolean("needs_axfr"),
               row.getInt("failure_count"),
+              row.getBoolean("has_job"),
               remainingMillis == null ? null : Duration.ofMillis(remainingMillis));
         },
         (long) maxCount,

@@ -99,6 +99,24 @@ class ShardRestoreTest {
   }
 
   @Test
+  void restoresTheExpiryTimerOfASecondaryZone() throws Exception {
+    executeSql(
+        """
+        UPDATE zones SET settings = '{"transfer_primaries": [{"address": "primary.invalid:53"}]}';
+        UPDATE zone_refreshes SET expires_at = to_timestamp(1000), last_success_at = to_timestamp(900)""");
+    directory = Files.createDirectory(directory.resolve("secondary"));
+    try (DatabaseDump dumper = new DatabaseDump()) {
+      dumper.exportSnapshots(database.getShards());
+      dump = dumper.writeDump(database.getShard(0), tools, directory);
+    }
+    try (ZoneDatabase empty = TestPostgres.openDatabase(1)) {
+      restoreDump(empty);
+      assertThat(queryNumbers(empty, "SELECT extract(epoch FROM expires_at) FROM zone_refreshes"))
+          .containsExactly(1000);
+    }
+  }
+
+  @Test
   void keepsZoneWhoseRecordsWereCountedAfterTheBackup() throws Exception {
     assertThat(new RecordCounter(database.getShard(0)).countBatch()).isTrue();
     assertThat(restoreDump(database)).isZero();

@@ -494,7 +494,6 @@ class PartitionMoverTest {
   }
 
   @Test
-  @KnownBug("secondary-zones")
   void keepsTheExpiryTimerOfAMovedSecondaryZone() throws Exception {
     assertThat(
             moveSecondaryZone()
