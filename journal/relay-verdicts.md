@@ -30,7 +30,7 @@ and the position: usually 4 bytes. [edge-throughput.md](edge-throughput.md) had 
 | --- | --- |
 | **Beside the unchanged frame, and optional** | Chosen. Frames keep their checksums, by which nodes compare logs, and releases can mix |
 | Roots send finished RocksDB write batches | Not built. At 60,000 edits/s decoding is 1.7 of a relay's 21 µs, and the query cache needs the keys anyway |
-| Relays check the rejections themselves | Not built. It would not notice a root that wrongly accepts |
+| **Relays check the rejections themselves** | Added later; see below. It does not notice a root that wrongly accepts |
 
 The relay keeps the guard, for three cases:
 
@@ -42,6 +42,10 @@ The relay keeps the guard, for three cases:
 
 **The cost is independence.** A root whose state of a domain is wrong, with valid checksums, now misleads its subtree about that domain. Digests find that, and then discard all those replicas and not only the root's.
 Letting a majority of roots overrule the relays was written and dropped: a root that bootstraps from a damaged one would then overrule every site.
+
+**Rejections are now checked.** A root with a wrong state rejects every batch that builders compute from an intact root. A relay reads the domain's state for each rejected batch, applies it if its own guard accepts it,
+and forwards the root's verdict unchanged, so one relay's wrong state misleads no other. `GuardShortcutTest` now allows a relay one read for each rejection, where it allowed none.
+**A wrong acceptance remains** (`EdgeStoreTest`): it happens when a builder reads the wrong state. To notice it, a relay needs either the state read for every batch, which is the collapse above, or the verdicts of two roots, and so a second path from each.
 
 With the overload rule of [dns-overload.md](dns-overload.md), queries can time the cold case too: 105 / 244 ms. With a warm store and 500 queries/s, a third of a core never collapsed: 4 / 15 ms
 before, and 6 / 58 after, in one run each.

@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Guards the batches that have no outcome, in log order, and adds the accepted ones to a write
+ * Guards the batches that no verdict accepts, in log order, and adds the accepted ones to a write
  * batch. It must get all of a domain's batches at each of its positions, or none.
  */
 final class BatchGroup {
@@ -50,6 +50,14 @@ final class BatchGroup {
 
   /** The replica stores {@code message} as the log has it, whichever release wrote it. */
   private record PositionedState(DomainState state, State message, long position) {}
+
+  /** {@code storedPosition} is 0 for a state that an earlier entry has not yet written. */
+  private record CurrentState(DomainState state, long storedPosition) {
+    /** Such a state could accept a rejected batch. */
+    boolean isAheadOf(Entry entry) {
+      return storedPosition >= entry.position;
+    }
+  }
 
   final List<Entry> entries = new ArrayList<>();
   final ReplicaWrites writes;
@@ -121,7 +129,12 @@ final class BatchGroup {
 
   private boolean tryAccept(Entry entry) {
     EdgeBatch batch = StoreCodec.decodeBatch(entry.message);
-    Outcome outcome = entry.outcome != null ? entry.outcome : guardBatch(batch, entry);
+    Outcome outcome =
+        switch (entry.outcome) {
+          case null -> guardBatch(batch, entry);
+          case REJECTED -> recheckRejection(batch, entry);
+          case ACCEPTED, ACCEPTED_AFTER_OPEN_WORK, UNKNOWN -> entry.outcome;
+        };
     entry.outcome = outcome;
     if (outcome == Outcome.REJECTED || outcome == Outcome.UNKNOWN) {
       rejectedCount += outcome == Outcome.REJECTED ? 1 : 0;
@@ -134,43 +147,56 @@ final class BatchGroup {
     return true;
   }
 
-  private Outcome guardBatch(EdgeBatch batch, Entry entry) {
+  /**
+   * A root with a wrong state of the domain rejects all of its batches. Rejections are rare, so
+   * each costs a read. Children still get the root's verdict.
+   */
+  private Outcome recheckRejection(EdgeBatch batch, Entry entry) {
+    CurrentState current = readCurrentState(batch.domain());
+    if (isFromPreviousLog(batch)
+        || current.isAheadOf(entry)
+        || !BatchGuard.accepts(current.state(), batch)) {
+      return Outcome.REJECTED;
+    }
+    return current.state().hasOpenWork() ? Outcome.ACCEPTED_AFTER_OPEN_WORK : Outcome.ACCEPTED;
+  }
+
+  /** Without a parent, the guard would accept such a batch. */
+  private boolean isFromPreviousLog(EdgeBatch batch) {
     long initialSequence = snapshot.header.log().initialSequence();
-    if (initialSequence > 0 && batch.state().sequence() <= initialSequence) {
-      // It was built on a previous log. Without a parent, the guard would accept it.
+    return initialSequence > 0 && batch.state().sequence() <= initialSequence;
+  }
+
+  private Outcome guardBatch(EdgeBatch batch, Entry entry) {
+    if (isFromPreviousLog(batch)) {
       return Outcome.REJECTED;
     }
     RecentBatches recent = replica.recentBatches;
     boolean hadOpenWork = false;
     if (!recent.provesAcceptance(entry.domainHash, batch, entry.position)) {
-      DomainState current = findCurrentState(batch.domain(), entry);
-      if (current == null) {
+      CurrentState current = readCurrentState(batch.domain());
+      if (current.isAheadOf(entry)) {
+        recent.recordState(entry.domainHash, current.state(), current.storedPosition());
         return Outcome.UNKNOWN;
       }
-      if (!BatchGuard.accepts(current, batch)) {
+      if (!BatchGuard.accepts(current.state(), batch)) {
         return Outcome.REJECTED;
       }
-      hadOpenWork = current.hasOpenWork();
+      hadOpenWork = current.state().hasOpenWork();
     }
     recent.recordState(entry.domainHash, batch.state(), entry.position);
     return hadOpenWork ? Outcome.ACCEPTED_AFTER_OPEN_WORK : Outcome.ACCEPTED;
   }
 
-  /** Returns null if the domain is ahead of the entry: its state could accept a rejected batch. */
-  private @Nullable DomainState findCurrentState(DnsName domain, Entry entry) {
+  private CurrentState readCurrentState(DnsName domain) {
     PositionedState accepted = acceptedStates.get(domain);
     DomainState unwritten = accepted != null ? accepted.state() : uncommittedStates.get(domain);
     if (unwritten != null) {
-      return unwritten;
+      return new CurrentState(unwritten, 0);
     }
     stateReadCount++;
     State stored = snapshot.readState(domain);
-    DomainState state = StoreCodec.decodeState(stored);
-    if (stored.getPosition() < entry.position) {
-      return state;
-    }
-    replica.recentBatches.recordState(entry.domainHash, state, stored.getPosition());
-    return null;
+    return new CurrentState(StoreCodec.decodeState(stored), stored.getPosition());
   }
 
   private void addWrites(EdgeBatch batch, boolean hadOpenWork, long builtAtMillis) {

@@ -149,14 +149,28 @@ final class EdgeStoreTest {
     }
   }
 
-  /** The relay's digest then differs from the intact roots', as does that of the whole subtree. */
+  @Test
+  void appliesABatchThatARootWithAWrongStateRejects() throws RocksDBException {
+    applyBelowRootWithoutState(createBatch("a.test", 2, createPuts(1, 1, 8)));
+
+    assertThat(listKeys()).containsExactly(createKey(1, 0));
+  }
+
+  /** A builder has read the wrong state. The whole subtree then differs from the intact roots. */
   @Test
   @KnownBug("relay-verdicts")
-  void appliesABatchThatARootWithAWrongStateRejects() throws RocksDBException {
+  void rejectsABatchThatARootWithAWrongStateAccepts() throws RocksDBException {
+    applyBelowRootWithoutState(
+        new EdgeBatch(0, createState("a.test", 5, null), createPuts(1, 1, 8), List.of()));
+
+    assertThat(listKeys()).isEmpty();
+  }
+
+  /** Applies a first batch, and then {@code secondBatch} by the verdict of a root that lost it. */
+  private void applyBelowRootWithoutState(EdgeBatch secondBatch) throws RocksDBException {
     byte[] firstFrame =
         Frames.encodeFrame(StoreCodec.encodeRecord(createBatch("a.test", 1, List.of())));
-    byte[] secondFrame =
-        Frames.encodeFrame(StoreCodec.encodeRecord(createBatch("a.test", 2, createPuts(1, 1, 8))));
+    byte[] secondFrame = Frames.encodeFrame(StoreCodec.encodeRecord(secondBatch));
     applyFrame(store, firstFrame);
     List<GuardedFrame> sentFrames = new ArrayList<>();
     try (EdgeStore root = new EdgeStore(directory.resolve("root"), SETTINGS)) {
@@ -170,10 +184,7 @@ final class EdgeStoreTest {
           (_, frames) -> sentFrames.addAll(frames),
           _ -> {});
     }
-
     store.applyFrames(sentFrames, FrameSink.DISCARD, _ -> {});
-
-    assertThat(listKeys()).containsExactly(createKey(1, 0));
   }
 
   @Test

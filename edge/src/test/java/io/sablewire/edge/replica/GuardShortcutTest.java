@@ -123,10 +123,14 @@ final class GuardShortcutTest {
       assertThat(root.commits).hasSizeLessThan(FRAME_COUNT / 2);
       assertThat(root.commits.stream().mapToInt(AppliedCommit::rejectedCount).sum()).isPositive();
       if (!hasFaults) {
-        assertThat(relay.commits).allMatch(commit -> commit.stateReadCount() == 0);
-        assertThat(leaf.commits).allMatch(commit -> commit.stateReadCount() == 0);
+        assertThat(relay.commits).allMatch(GuardShortcutTest::readsOnlyForRejections);
+        assertThat(leaf.commits).allMatch(GuardShortcutTest::readsOnlyForRejections);
       }
     }
+  }
+
+  private static boolean readsOnlyForRejections(AppliedCommit commit) {
+    return commit.stateReadCount() <= commit.rejectedCount();
   }
 
   @Test
