@@ -36,6 +36,8 @@ One root and six relays. The root was killed, then four of the five witnesses, a
   That includes a relay's first start, and now a start after a stop of 5 minutes. Without `--witnesses` there is no wait, and no reboot during an outage. Revoking at one witness would tolerate one more loss, but a reboot would need all five.
 - **The file's assumption is narrowed, not removed.** A return from another machine within 5 minutes looks like a restart. To exclude it, every start without a file would have to wait for the expiry, and an older release would not.
   A name moves back only if the origin is away too, and neither the disk nor a reachable peer has the newer data. The expiry's price: a node that was stopped for longer waits for the origin or the operator.
+  A second look found no small rule. A run id on the data disk would reveal only a run that used this disk, which then has nearly all of its data. A run with its own disk leaves no trace on this machine,
+  so a node that finds no file would have to wait 5 minutes before it serves, after every reboot, or record each start at its witnesses, which every restart without the origin would then need. Roots have none.
 - **A new name cannot be proven new.** That is a statement about all the past, and only disks, which may be old, reach that far. A flag would stay in the configuration, and apply to the next empty disk.
 - A replica that an older release left inside a commit has no record of that.
 

@@ -27,6 +27,8 @@ All three slow the recovery from a failover between sites. None loses a write. E
 
 ## Left open
 
+`AccountWindowsTest` has an expected failure for each.
+
 - If every account's writes are slow throughout a flood, the lowest recent latency rises, and the window with it, up to a second's writes.
 - A latency that rises without a stall leaves the window at 1,024 for up to 20 s.
 - A write that waits in a window is checked for its deadline and its client only once it leaves. If nothing finishes, 2,048 leave in a second, so a large queue may be answered after the 15 s timeout.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.api.overload.AccountWindows.Admission;
 import io.sablewire.api.overload.AccountWindows.Slot;
+import io.sablewire.core.KnownBug;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,44 @@ class AccountWindowsTest {
     floodSavedCount = 0;
     simulateClosedLoop(5000, 150, 30);
     assertThat(floodSavedCount).isGreaterThan(145_000);
+  }
+
+  /** Every write then waits behind the window, so the lowest recent latency rises with it. */
+  @Test
+  @KnownBug("account-window")
+  void keepsAnotherAccountFastBesideAFloodThatLastsForMinutes() {
+    submitWrite("customer", -1);
+    submitFlood(14_000);
+    simulateClosedLoop(120_000, 5, 30);
+
+    assertThat(maxCustomerMillis).isLessThan(50);
+  }
+
+  @Test
+  @KnownBug("account-window")
+  void growsWhenTheLatencyRisesWithoutAStall() {
+    submitWrite("customer", -1);
+    submitFlood(14_000);
+    simulateClosedLoop(2000, 25, 30);
+    simulateClosedLoop(3000, 150, 30);
+    floodSavedCount = 0;
+    simulateClosedLoop(5000, 150, 30);
+
+    assertThat(floodSavedCount).isGreaterThan(145_000);
+  }
+
+  /** Only a write that has left the queue is checked for its timeout of 15 s. */
+  @Test
+  @KnownBug("account-window")
+  void releasesEveryQueuedWriteWithinTheRequestTimeout() {
+    submitWrite("customer", -1);
+    submitFlood(40_000);
+    for (int second = 0; second < 15; second++) {
+      submitFlood(1);
+      simulateClosedLoop(1000, 5, 0);
+    }
+
+    assertThat(shardQueue.size()).isGreaterThan(40_000);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.sablewire.api.zonefile.ImportFixture.createPatch;
 import static io.sablewire.api.zonefile.ImportFixture.generateLargeFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sablewire.api.write.WriteRequest;
 import io.sablewire.core.KnownBug;
 import io.sablewire.zonedb.history.ChangeCounts;
 import io.sablewire.zonedb.history.ZoneHistory;
@@ -29,6 +30,22 @@ class ImportCountsTest {
       assertThat(history.readPage(fixture.zone.id(), version, 1).getChanges())
           .map(change -> change.details().counts())
           .containsExactly(new ChangeCounts(20_999, 0, 0));
+    }
+  }
+
+  /** A rollback inverts the counts of one change, and those of two cannot be combined. */
+  @Test
+  @KnownBug("kept-edit-counts")
+  void countsARollbackPastTwoLargeImports(@TempDir Path directory) throws Exception {
+    try (ImportFixture fixture = new ImportFixture(directory)) {
+      long firstVersion = fixture.importLargeText(generateLargeFile(1)).version();
+      long secondVersion = fixture.importLargeText(generateLargeFile(2)).version();
+      fixture.writes.execute(new WriteRequest.RollBack(fixture.target, firstVersion));
+
+      ZoneHistory history = new ZoneHistory(fixture.writes.database);
+      assertThat(history.readPage(fixture.zone.id(), secondVersion, 1).getChanges())
+          .map(change -> change.details().counts())
+          .containsExactly(new ChangeCounts(0, 0, 21_000));
     }
   }
 }
