@@ -1,5 +1,6 @@
 package io.sablewire.builder.audit;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.RateLimiter;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.sablewire.builder.BuildScheduler;
@@ -245,9 +246,10 @@ public final class Auditor implements Node.Task, AuditListener {
         scan.readSnapshot(
             shard, snapshot -> FullRebuild.rebuildDomains(snapshot, settled, _ -> true));
     rebuild.invalidDomains().forEach(this::reportInvalidDomain);
-    RangeComparer comparer = scan.createComparer(shard, this::readPaced, this);
-    comparer.compareRanges(rebuild.ranges());
+    scan.createComparer(shard, this::readPaced, this).compareRanges(rebuild.ranges());
     for (Zone zone : rebuild.largeZones()) {
+      CatchUpLimiter listener = new CatchUpLimiter(this, Ticker.systemTicker());
+      RangeComparer comparer = scan.createComparer(shard, this::readPaced, listener);
       try {
         scan.rebuildNames(
             zone,
@@ -262,6 +264,7 @@ public final class Auditor implements Node.Task, AuditListener {
       } catch (InvalidInputException e) {
         reportInvalidDomain(zone.domain(), String.valueOf(e.getMessage()));
       }
+      listener.flushPendingCall();
     }
   }
 
