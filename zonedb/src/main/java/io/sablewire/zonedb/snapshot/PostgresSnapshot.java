@@ -215,34 +215,31 @@ public final class PostgresSnapshot implements ZoneSnapshot {
 
   @Override
   public List<ZoneTraits> probeTraits(List<Long> generations) {
-    return probeTraits(generations, Set.of());
+    List<ZoneTraits> knownTraits =
+        generations.stream().map(readAhead::findTraits).filter(Objects::nonNull).toList();
+    return knownTraits.size() == generations.size()
+        ? knownTraits
+        : queryRows(
+            SnapshotSql.PROBE_ALL_TRAITS,
+            Rows::readTraits,
+            toLongArray(generations),
+            new byte[0][]);
   }
 
   /** Returns the traits that a generation would have without {@code names}. */
   public ZoneTraits probeTraitsExcluding(long generation, Collection<NameKey> names) {
-    return probeTraits(List.of(generation), Set.copyOf(names)).getFirst();
-  }
-
-  private List<ZoneTraits> probeTraits(List<Long> generations, Set<NameKey> excludedNames) {
-    List<ZoneTraits> knownTraits =
-        generations.stream().map(readAhead::findTraits).filter(Objects::nonNull).toList();
-    if (excludedNames.isEmpty() && knownTraits.size() == generations.size()) {
-      return knownTraits;
+    Set<NameKey> excludedNames = Set.copyOf(names);
+    if (excludedNames.isEmpty()) {
+      return probeTraits(List.of(generation)).getFirst();
     }
-    List<ZoneTraits> traits =
+    ZoneTraits rowTraits =
         queryRows(
-            SnapshotSql.PROBE_TRAITS,
-            Rows::readTraits,
-            toLongArray(generations),
-            toByteArrays(excludedNames, name -> name.bytes().array()));
-    return runStep(
-        () -> {
-          for (int i = 0; i < traits.size(); i++) {
-            traits.set(
-                i, segments.completeTraits(generations.get(i), traits.get(i), excludedNames));
-          }
-          return traits;
-        });
+                SnapshotSql.PROBE_TRAITS,
+                Rows::readTraits,
+                new long[] {generation},
+                toByteArrays(excludedNames, name -> name.bytes().array()))
+            .getFirst();
+    return runStep(() -> segments.completeTraits(generation, rowTraits, excludedNames));
   }
 
   /** Splits packed names in one round trip. It ignores the rows among them, which are few. */

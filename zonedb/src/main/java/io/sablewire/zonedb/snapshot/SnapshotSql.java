@@ -129,18 +129,20 @@ final class SnapshotSql {
           .formatted(HAS_WILDCARD_ROW, HAS_DELEGATION_ROW, HAS_DNAME_ROW, GENERATIONS);
 
   /** Covers rows and segments, so the excluded keys must be empty. */
-  static final String PROBE_ZONE_TRAITS =
+  private static final String ALL_TRAITS_TEMPLATE =
       """
       SELECT %s OR %s, %s OR %s, %s OR %s
-      FROM unnest(%s) q(generation), (SELECT ?::bytea[]) e(excluded_keys)"""
+      FROM unnest(%%s) q(generation), (SELECT ?::bytea[]) e(excluded_keys)"""
           .formatted(
               HAS_WILDCARD_ROW,
               SEGMENT_PROBE.replace("%s", "has_wildcard"),
               HAS_DELEGATION_ROW,
               SEGMENT_PROBE.replace("%s", "has_delegation"),
               HAS_DNAME_ROW,
-              SEGMENT_PROBE.replace("%s", "has_dname"),
-              ZONE_GENERATIONS);
+              SEGMENT_PROBE.replace("%s", "has_dname"));
+
+  static final String PROBE_ALL_TRAITS = ALL_TRAITS_TEMPLATE.replace("%s", GENERATIONS);
+  static final String PROBE_ZONE_TRAITS = ALL_TRAITS_TEMPLATE.replace("%s", ZONE_GENERATIONS);
 
   static final String FIND_SPLIT_KEY =
       """

@@ -52,6 +52,15 @@ public class SnapshotPlanTest {
                   SnapshotSql.PROBE_TRAITS,
                   List.of("rrsets_wildcards", "rrsets_delegations", "rrsets_dnames")))
           .put(
+              SnapshotSql.PROBE_ALL_TRAITS,
+              List.of(
+                  "rrsets_wildcards",
+                  "name_segments_wildcards",
+                  "rrsets_delegations",
+                  "name_segments_delegations",
+                  "rrsets_dnames",
+                  "name_segments_dnames"))
+          .put(
               SnapshotSql.PROBE_ZONE_TRAITS,
               List.of(
                   "zones_pkey",
@@ -108,6 +117,20 @@ public class SnapshotPlanTest {
         snapshot.readDomains(
             List.of(new ZoneSnapshot.ChangeQuery(DnsName.parse("1."), 1)),
             Map.of(1L, BuildScope.of(ScopeKind.NAMES_AND_METADATA)));
+        assertThat(snapshot.probeTraits(List.of(-1L)))
+            .containsExactly(new ZoneTraits(true, false, true));
+      }
+    }
+  }
+
+  /** As above, a read of the segments would fail. */
+  @Test
+  void probesTheTraitsOfSegmentsInOneStatementWithoutReadAhead() throws Exception {
+    try (ZoneDatabase database = TestPostgres.openDatabase(1)) {
+      Shard shard = database.getShard(0);
+      executeSql(shard, INSERT_ZONES.formatted(1, 1, "-1, 39, 0"));
+      try (ZoneSnapshot snapshot =
+          new SnapshotSource("traits", 1, Duration.ofMinutes(1)).openOnPrimary(shard)) {
         assertThat(snapshot.probeTraits(List.of(-1L)))
             .containsExactly(new ZoneTraits(true, false, true));
       }
