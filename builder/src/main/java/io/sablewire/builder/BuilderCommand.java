@@ -83,6 +83,7 @@ public final class BuilderCommand implements Callable<Integer> {
         "Domains with unfinished work.",
         gauge -> gauge.call(scheduler.getDomainCount()));
     LongSupplier ids = () -> BATCH_IDS.nextLong() | 1;
+    BatchBuilder builder = new BatchBuilder(options.getPlanner(), options.getLimits(), store, ids);
     StagingScheduler staging =
         new StagingScheduler(
             database,
@@ -90,9 +91,9 @@ public final class BuilderCommand implements Callable<Integer> {
             appendOptions.createUploader(client),
             scheduler,
             options.getLimits(),
+            builder.getChangedNames(),
             Duration.ofSeconds(options.distributionTimeoutSeconds),
             ids);
-    BatchBuilder builder = new BatchBuilder(options.getPlanner(), options.getLimits(), store, ids);
     SnapshotSource targetedSnapshots = new SnapshotSource("build", WORKER_COUNT, READ_TIMEOUT);
     StallDetector stalls =
         new StallDetector(

@@ -26,6 +26,9 @@ final class DistributionWait {
   /** The rate of a slow link. All nodes download at once, so none may finish for that long. */
   private static final long MIN_BYTES_PER_SECOND = 1_000_000;
 
+  /** A switch reads fewer changes than this in about a millisecond. */
+  private static final int MIN_READ_AHEAD_CHANGES = 64;
+
   private record Sample(double progress, long nanos) {}
 
   final long imageId;
@@ -39,6 +42,7 @@ final class DistributionWait {
   private long checkNanos;
   private long progressNanos;
   private int maxCompleteCount;
+  private long readAheadVersion;
 
   /** The edge log has the image's announcement at {@code position}. */
   DistributionWait(long imageId, long position, long nowNanos) {
@@ -66,6 +70,17 @@ final class DistributionWait {
     boolean isDue = nowNanos - checkNanos >= CHECK_INTERVAL.toNanos();
     checkNanos = isDue ? nowNanos : checkNanos;
     return isDue;
+  }
+
+  /** Returns whether enough changes up to {@code version} are unread, and counts them as read. */
+  boolean tryStartReadAhead(long writtenVersion, long version) {
+    boolean isDue = version - Math.max(writtenVersion, readAheadVersion) >= MIN_READ_AHEAD_CHANGES;
+    readAheadVersion = isDue ? version : readAheadVersion;
+    return isDue;
+  }
+
+  void stopReadAhead() {
+    readAheadVersion = Long.MAX_VALUE;
   }
 
   /**

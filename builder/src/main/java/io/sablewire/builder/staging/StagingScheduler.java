@@ -5,6 +5,7 @@ import com.google.common.base.Throwables;
 import io.sablewire.builder.BuildScheduler;
 import io.sablewire.builder.TransientErrors;
 import io.sablewire.core.build.BuildLimits;
+import io.sablewire.core.build.ChangedNameCache;
 import io.sablewire.core.build.StoreReader;
 import io.sablewire.core.build.ZoneScan;
 import io.sablewire.core.build.ZoneSnapshot;
@@ -75,6 +76,7 @@ public final class StagingScheduler {
   private final Duration distributionTimeout;
   private final StagingStore jobs;
   private final ZoneStager stager;
+  private final ChangedNameCache changedNames;
   private final ExecutorService scanPool;
   private final FairExecutor pageReaders;
   private final SnapshotSource snapshots =
@@ -88,11 +90,13 @@ public final class StagingScheduler {
       ImageUploader uploader,
       BuildScheduler scheduler,
       BuildLimits limits,
+      ChangedNameCache changedNames,
       Duration distributionTimeout,
       LongSupplier imageIds) {
     this.database = database;
     this.store = store;
     this.scheduler = scheduler;
+    this.changedNames = changedNames;
     this.distributionTimeout = distributionTimeout;
     jobs = new StagingStore(database);
     stager = new ZoneStager(limits, store, () -> new UploadSink(uploader), imageIds);
@@ -219,9 +223,14 @@ public final class StagingScheduler {
       DistributionWait wait = work.getDistribution(staging.id(), read.position());
       ImageAvailability availability =
           store.getAvailability(zone.listPointers(work.domain).getLast(), wait.position);
-      if (availability.isLost()
-          || (wait.tryStartCheck(System.nanoTime()) && !isImageNeeded(work, staging))) {
+      boolean isCheckDue = wait.tryStartCheck(System.nanoTime());
+      if (availability.isLost() || (isCheckDue && !isImageNeeded(work, staging))) {
         return submitStep(work, new ZoneStep.Discard(work.zoneId, staging.id()));
+      }
+      if (isCheckDue
+          && wait.tryStartReadAhead(staging.writtenVersion(), state.version().number())
+          && !readChangedNames(work, staging)) {
+        wait.stopReadAhead();
       }
       int knownCount = store.awaitPosition(0, Duration.ZERO).join().totalCount();
       if (!wait.isOver(availability, knownCount, distributionTimeout, System.nanoTime())) {
@@ -316,6 +325,16 @@ public final class StagingScheduler {
       jobs.failJob(job, reason);
     }
     return submitStep(work, new ZoneStep.Discard(work.zoneId, staging.id()));
+  }
+
+  /** Returns whether a later call may succeed. The switch reads whatever this has not. */
+  private boolean readChangedNames(ZoneWork work, StagedImage staging) {
+    try (ZoneSnapshot snapshot = snapshots.openOnPrimary(database.getShard(work.domain))) {
+      return changedNames.readAhead(snapshot, work.domain, work.zoneId, staging);
+    } catch (SnapshotException e) {
+      LOG.debug("Cannot read the changes of domain={} ahead of its switch", work.domain, e);
+      return true;
+    }
   }
 
   /** Reads the job before the zone, so that its commit is not missed. */

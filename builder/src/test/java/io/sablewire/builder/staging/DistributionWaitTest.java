@@ -18,6 +18,17 @@ final class DistributionWaitTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Test
+  void readsAheadOnlyWhileManyChangesAreUnread() {
+    DistributionWait readAhead = new DistributionWait(1, 1, 0);
+    assertThat(readAhead.tryStartReadAhead(1000, 1010)).isFalse();
+    assertThat(readAhead.tryStartReadAhead(1000, 1100)).isTrue();
+    assertThat(readAhead.tryStartReadAhead(1000, 1110)).isFalse();
+    assertThat(readAhead.tryStartReadAhead(1000, 1200)).isTrue();
+    readAhead.stopReadAhead();
+    assertThat(readAhead.tryStartReadAhead(1000, 9000)).isFalse();
+  }
+
+  @Test
   void waitsForASiteThatIsSixTimesSlower() {
     assertThat(computeCommitSeconds(20, seconds -> seconds / 120)).isEqualTo(120);
   }

@@ -23,6 +23,7 @@ public final class BatchBuilder {
   private final StoreReader store;
   private final LongSupplier batchIds;
   private final ReplicatedVersions replicatedVersions = new ReplicatedVersions();
+  private final ChangedNameCache changedNames;
 
   /** {@code batchIds} must return values that are non-zero and unique across all builders. */
   public BatchBuilder(
@@ -31,6 +32,11 @@ public final class BatchBuilder {
     this.limits = limits;
     this.store = store;
     this.batchIds = batchIds;
+    changedNames = new ChangedNameCache(limits);
+  }
+
+  public ChangedNameCache getChangedNames() {
+    return changedNames;
   }
 
   public ReplicatedVersions getReplicatedVersions() {
@@ -123,6 +129,7 @@ public final class BatchBuilder {
         batchIds,
         stored,
         replicatedVersions,
+        changedNames,
         requests);
   }
 

@@ -29,6 +29,7 @@ final class DomainPlan {
   private final DomainState state;
   private final ZoneSnapshot.DomainRow row;
   private final ChangeHistory history;
+  private final ChangedNameCache changedNames;
   private final Map<Long, Zone> liveZones = new HashMap<>();
   private final SortedMap<Long, ZonePlan> zonePlans = new TreeMap<>();
   private final List<ZoneBuild> zoneBuilds = new ArrayList<>();
@@ -45,12 +46,14 @@ final class DomainPlan {
       DomainLimits limits,
       DomainState state,
       ZoneSnapshot.DomainRow row,
-      ChangeHistory history) {
+      ChangeHistory history,
+      ChangedNameCache changedNames) {
     this.planner = planner;
     this.limits = limits;
     this.state = state;
     this.row = row;
     this.history = history;
+    this.changedNames = changedNames;
     row.zones().forEach(zone -> liveZones.put(zone.id(), zone));
   }
 
@@ -91,7 +94,7 @@ final class DomainPlan {
       // Scans of an abandoned history are worthless, and a gap can hide one.
       build.setStaging(null);
     } else if (zone.zone != null) {
-      new StepPlanner(history, build, limits.selectLimits(zone.isOwner()))
+      new StepPlanner(history, changedNames, build, limits.selectLimits(zone.isOwner()))
           .planStep(zone, state.getZone(zone.zoneId), request.steps().get(zone.zoneId));
     }
     return build;

@@ -49,6 +49,7 @@ final class GroupBuild {
   private final List<BuildRequest> requests;
   private final StoredValues stored;
   private final ReplicatedVersions replicatedVersions;
+  private final ChangedNameCache changedNames;
   private final @Nullable BuildOutcome[] outcomes;
   // The builds that have no outcome yet, by request index.
   private final Map<Integer, DomainBuild> builds = new LinkedHashMap<>();
@@ -63,6 +64,7 @@ final class GroupBuild {
       LongSupplier batchIds,
       StoredValues stored,
       ReplicatedVersions replicatedVersions,
+      ChangedNameCache changedNames,
       List<BuildRequest> requests) {
     this.planner = planner;
     this.mode = requests.size() == 1 ? requests.getFirst().mode() : BuildMode.SHARED;
@@ -72,6 +74,7 @@ final class GroupBuild {
     this.batchIds = batchIds;
     this.stored = stored;
     this.replicatedVersions = replicatedVersions;
+    this.changedNames = changedNames;
     this.requests = requests;
     this.outcomes = new BuildOutcome[requests.size()];
   }
@@ -214,7 +217,8 @@ final class GroupBuild {
               domainLimits,
               state,
               row,
-              new ChangeHistory(snapshot, row, queries.get(i).afterVersion()));
+              new ChangeHistory(snapshot, row, queries.get(i).afterVersion()),
+              changedNames);
       // A standby at another version may show a commit that a failover has lost or would lose.
       // Before a first build, an earlier store may have served more than the event shows.
       // A failure flag stands for events of unknown versions, so only a current snapshot clears it.

@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 /** Checks a zone's {@link ZoneStep} and its staged image against the build's snapshot. */
 final class StepPlanner {
   private final ChangeHistory history;
+  private final ChangedNameCache changedNames;
   private final ZoneBuild build;
   private final BuildLimits limits;
 
-  StepPlanner(ChangeHistory history, ZoneBuild build, BuildLimits limits) {
+  StepPlanner(
+      ChangeHistory history, ChangedNameCache changedNames, ZoneBuild build, BuildLimits limits) {
     this.history = history;
+    this.changedNames = changedNames;
     this.build = build;
     this.limits = limits;
   }
@@ -64,9 +67,7 @@ final class StepPlanner {
 
   private void advanceStaging(StagedImage staging) {
     ChangedNames changed =
-        new ChangedNames(Set.of(), staging.writtenVersion(), staging.rebuildVersion())
-            .collectNext(
-                history, build.getZoneId(), staging.followsLiveGeneration(), limits.maxNames());
+        changedNames.collectNames(history, build.getZoneId(), staging, limits.maxNames());
     if (changed == null) {
       build.setStaging(null);
       return;

@@ -45,10 +45,47 @@ class ImageTest {
   }
 
   @Test
+  void switchesWithoutReadingTheChangesThatWereReadAhead() {
+    ModelJob job = domain.stageImport(zoneId, 30);
+    for (int i = 0; i < 200; i++) {
+      domain.editNames(zoneId, i == 0 ? 5 : 1, 4);
+      domain.applyBatch();
+      if (i % 100 == 99) {
+        assertThat(domain.readChangedNames(zoneId)).isTrue();
+      }
+    }
+    deleteName(20);
+    Change imported = domain.commitImport(job);
+    domain.primaryReadCount = 0;
+
+    assertThat(domain.applyBatch().getProgress(imported)).isEqualTo(BuildState.IN_SYNC);
+
+    // A page of the model has at most 5 changes.
+    assertThat(domain.primaryReadCount).isLessThan(20);
+    assertThat(domain.getStoredKeys()).isEqualTo(domain.getExpectedKeys());
+  }
+
+  @Test
+  void ignoresChangesThatWereReadAheadFromALostHistory() {
+    domain.importNames(zoneId, 30, 4);
+    domain.applyBatch();
+    assertThat(domain.advanceZone(zoneId).getZone(zoneId).staging()).isNotNull();
+    domain.editNames(zoneId, 1, 4);
+    assertThat(domain.readChangedNames(zoneId)).isTrue();
+    domain.loseCommits(1);
+    deleteName(20);
+
+    assertThat(domain.advanceZone(zoneId).hasOpenWork()).isFalse();
+
+    assertThat(domain.getStoredKeys()).isEqualTo(domain.getExpectedKeys());
+  }
+
+  @Test
   void holdsTheZoneWhileRoundsWriteMoreKeptNamesThanFitABatch() {
     ModelJob job = domain.stageImport(zoneId, 60);
     for (int i = 0; i < 25; i++) {
       deleteName(i);
+      assertThat(domain.readChangedNames(zoneId)).isEqualTo(i < 10);
     }
     Change imported = domain.commitImport(job);
     long serial = domain.getState().serial();

@@ -58,6 +58,7 @@ final class ScriptedDomain {
   private final Invariants invariants = new Invariants(database, store.lostFiles);
   private final BatchBuilder builder;
   private final ZoneStager stager;
+  int primaryReadCount;
 
   ScriptedDomain(BuildLimits limits) {
     builder =
@@ -86,7 +87,7 @@ final class ScriptedDomain {
   }
 
   ZoneSnapshot openSnapshot() {
-    return new ModelSnapshot(database, true, 0, random, () -> {});
+    return new ModelSnapshot(database, true, 0, random, () -> primaryReadCount++);
   }
 
   /** Returns a standby that has every commit so far, and gets no other. */
@@ -288,6 +289,12 @@ final class ScriptedDomain {
     advanceZone(zoneId);
     job.isStaged = true;
     return job;
+  }
+
+  boolean readChangedNames(long zoneId) {
+    return builder
+        .getChangedNames()
+        .readAhead(openSnapshot(), domain, zoneId, getState().getZone(zoneId).staging());
   }
 
   Change commitImport(ModelJob job) {

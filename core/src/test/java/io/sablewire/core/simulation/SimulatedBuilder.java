@@ -271,6 +271,15 @@ final class SimulatedBuilder {
     if (zone.staging() != null && lostFiles.contains(zone.staging().file())) {
       return new ZoneStep.Discard(zone.zoneId(), zone.staging().id());
     }
+    if (zone.staging() != null && statePosition % 2 == 0) {
+      try (ZoneSnapshot snapshot = simulation.openSnapshot(statePosition % 4 == 0)) {
+        if (builder
+            .getChangedNames()
+            .readAhead(snapshot, state.domain(), zone.zoneId(), zone.staging())) {
+          simulation.countSituation("changes read ahead");
+        }
+      }
+    }
     // An API node asks for no image of a zone that fits a batch.
     ModelJob job =
         simulation.options.faults().contains(Fault.LOW_LIMITS)

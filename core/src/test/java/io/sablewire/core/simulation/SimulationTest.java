@@ -64,6 +64,7 @@ class SimulationTest {
               "Discard",
               "Reconcile",
               "catch-up round",
+              "changes read ahead",
               "switch of a held zone",
               "switch without a hold",
               "deposed primary",
