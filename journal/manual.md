@@ -57,4 +57,35 @@ Every measurement that is not in the table of `performance` went unchanged to [f
 
 ## Checks
 
-A script resolved every link and anchor in the repository. The quick start's commands and the HTTP example ran on a `--small` cluster. The procedures of `deployment` and `recovery` were not run again. A model wrote the text, and no second reader compared it with the old pages.
+A script resolved every link and anchor in the repository. The quick start's commands and the HTTP example ran on a `--small` cluster. A model wrote the text.
+
+## The second reading
+
+A second model compared each old page with the manual, and ran the manual's commands. The manual grew to about 28,000 words.
+
+**The structure had assumed too much of the code.** `openapi.yaml` has the members, but few causes of an error. The classes that the table names have their constants, but an operator does not read them. These facts were in no page, and are back:
+
+| Kind | Examples |
+| --- | --- |
+| Errors | The causes of each HTTP status, RFC 2136 response, Cloudflare code, refused revert and DNS error |
+| Rules for clients | What a restricted credential cannot do; `If-Match` of a future version; default TTLs and other providers' syntax; a job's states; the parameters of a database URL |
+| Promises | A restore reuses no zone id; N writes get N versions; no write is forwarded twice; a clock step hastens no expiry; the target for a burst |
+| Admitted limits | A signed query or transfer can be replayed; a saved write can get 503 beside unread replies; `verify` skips a `delayed` zone; the disk reserve's limit on ext4; the 30, 31 and 34 s of the worst faults |
+| An upgrade step | The protection against an old etcd disk needs all three agents |
+
+The trials used a `--small` cluster, and a generated one with TLS on six addresses of the test network. They covered the commands of the users' pages, with BIND as primary and as secondary; backup and restore, also into a new cluster; a lost shard, a lost edge log and a fork; added shards; and drain, retirement, `--replace`, a forced promotion, the roots' log and a start without the origin. No product fault appeared, but the pages had these gaps:
+
+| Trial | Finding |
+| --- | --- |
+| `--replace` | The new machine waited for three minutes. Copying the directories as root had made the running agents' directories root's, so they could confirm nothing. It continued within seconds of a `chown`. Only the first copy had that step |
+| All hosts on one loopback interface | etcd formed no quorum and logged nothing. With one network namespace for each host it did. The likely cause, which was not traced, is that etcd checks a peer's source address against its certificate |
+| `sites drain relay-1` | 404: relays are named `edge-N` |
+| `verify` after `sites retire` | Exits with 2 while the relay is in the host list |
+| The ALIAS example | SERVFAIL, because it set no resolver |
+| The secondary zone's example | Created a `pending` zone, which is not served |
+| `/keys?name=&min_sequence=`, as printed | 400 |
+| `accept-history` | The edge switched 5 s after the command had returned, probably at the failed domain's next retry |
+| A restore into a new deployment | Needs the old encryption key, which the procedure did not say |
+| The figure "60,500; 3.1x, with 32,000 on one shard" | The ratio is 100,000 to 32,000, from another benchmark |
+
+Not run: systemd and the `useradd` steps, an upgrade, external Kafka and PostgreSQL, three sites, a KSK rollover, certbot and OpenTofu, and the commands of `benchmarks` and `testing`. Most restored numbers were taken from the old pages, and were not checked against the code again.
