@@ -88,4 +88,4 @@ The trials used a `--small` cluster, and a generated one with TLS on six address
 | A restore into a new deployment | Needs the old encryption key, which the procedure did not say |
 | The figure "60,500; 3.1x, with 32,000 on one shard" | The ratio is 100,000 to 32,000, from another benchmark |
 
-Not run: systemd and the `useradd` steps, an upgrade, external Kafka and PostgreSQL, three sites, a KSK rollover, certbot and OpenTofu, and the commands of `benchmarks` and `testing`. Most restored numbers were taken from the old pages, and were not checked against the code again.
+Not run: systemd and the `useradd` steps, an upgrade, external Kafka and PostgreSQL, three sites, a KSK rollover, certbot and OpenTofu, and the commands of `benchmarks` and `testing`. Every flag, metric and class that the manual names exists. Its limits and timeouts were compared with the named constants of `api`, `core`, `runtime`, `failover`, the edge's DNS and replication, moves and backups: none differed, and four limits were missing. Numbers that are computed, or that belong to the builder, Kafka or PostgreSQL, were taken from the old pages.
