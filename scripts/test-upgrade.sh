@@ -3,12 +3,16 @@
 # Starts a TLS deployment of the release or checkout OLD_HOME on three loopback addresses, and upgrades
 # it to this one under load, as docs/deployment.md describes. Prints the longest write of each step,
 # and fails unless every edge node then serves every saved write. DIRECTORY is new, and keeps the logs.
+# One of the edited zones has LARGE_RECORD_COUNT (default: 200000) records. It is exported before and
+# after the upgrade, and then replaced.
 set -euo pipefail
 
 old_command=$(realpath "${1:?Expected OLD_HOME}")/bin/sablewire
 new_command=$(dirname "$(dirname "$(readlink -f "$0")")")/bin/sablewire
 directory=$(realpath -m "${2:?Expected DIRECTORY}")
 hosts=(127.0.0.2 127.0.0.3 127.0.0.4)
+large_zone=upgrade-1.test
+large_record_count=${LARGE_RECORD_COUNT:-200000}
 # A connection to any loopback address comes from 127.0.0.1, which is in no peer's certificate.
 generate_arguments=(deploy generate --set api:default-nameservers=ns.host.test --hosts hosts.txt --output "$directory"
   --set coordinator:experimental-peer-skip-client-san-verification=true "${@:3}")
@@ -18,19 +22,31 @@ run_on_all_hosts() {
   printf '%s\0' "${hosts[@]/#/--dir=hosts/}" | timeout 600 xargs -0 -P0 -n1 "$@"
 }
 
+# Arguments: the step's name, and a role or a node's name for each host.
 upgrade_one_at_a_time() {
   echo "$1" >step
-  for host in "${hosts[@]}"; do
-    "$old_command" deploy stop "$1" --dir "hosts/$host"
-    "$new_command" deploy start "$1" --wait --dir "hosts/$host"
+  local nodes=("${@:2}") index
+  for index in "${!hosts[@]}"; do
+    "$old_command" deploy stop "${nodes[index]:-$1}" --dir "hosts/${hosts[index]}"
+    "$new_command" deploy start "${nodes[index]:-$1}" --wait --dir "hosts/${hosts[index]}"
   done
+}
+
+# Arguments: the release's command, and the address of every record.
+import_large_zone() {
+  seq -f "host-%.0f 60 A $2" "$large_record_count" >large.zone
+  "$1" zones import $large_zone large.zone --allow-mass-deletion --timeout 600 --dir .
+}
+
+# Arguments: the release's command. Omits the names that write_names adds.
+export_large_zone() {
+  "$1" zones export $large_zone --dir . | grep '^host-' | sort
 }
 
 # Adds names to zone $1, and prints "NAME MILLISECONDS STEP" for each saved one.
 write_names() {
   local zone_id index=0 attempt=0 start_micros
-  zone_id=$(curl "${curl_options[@]}" -m 60 "${api_urls[0]}/v1/zones" \
-    --json "{\"name\": \"$1\", \"account\": \"upgrade\", \"status\": \"active\"}" | jq -r .id)
+  zone_id=$(jq -r .id "$1.json")
   while [[ ! -e stop ]]; do
     start_micros=${EPOCHREALTIME/[.,]/}
     name=name-$((++index)).$1
@@ -57,6 +73,12 @@ run_on_all_hosts "$old_command" deploy start --bootstrap --wait
 
 mapfile -t api_urls < <(jq -r '.api_urls[]' cluster.json)
 curl_options=(-sf --cacert "$(jq -r .tls_ca cluster.json)" --oauth2-bearer "$(jq -r .operator_token cluster.json)")
+for zone in upgrade-{1..4}.test; do
+  "$old_command" zones create "$zone" --account upgrade --status active --json --dir . >"$zone.json"
+done
+import_large_zone "$old_command" 192.0.2.2
+export_large_zone "$old_command" >large.export
+(($(wc -l <large.export) == large_record_count))
 echo before >step
 writer_pids=()
 for zone in upgrade-{1..4}.test; do
@@ -66,9 +88,9 @@ done
 sleep 20
 
 "$new_command" "${generate_arguments[@]}"
-for role in edge api; do
-  upgrade_one_at_a_time $role
-done
+upgrade_one_at_a_time root edge-{1..3}
+upgrade_one_at_a_time relay edge-{4..6}
+upgrade_one_at_a_time api
 for role in builder database; do
   echo $role >step
   run_on_all_hosts "$old_command" deploy stop $role
@@ -94,3 +116,7 @@ for address in $(jq -r '.nodes[].dns_address // empty' cluster.json); do
   echo "edge=$address saved_count=$saved_count served_count=$served_count"
   ((served_count == saved_count))
 done
+
+export_large_zone "$new_command" | cmp - large.export
+import_large_zone "$new_command" 192.0.2.3
+"$new_command" verify --dir .
