@@ -33,6 +33,7 @@ done
 "$sablewire" tokens create customer --json >token.json
 "$sablewire" tokens create customer --read-only --json >read-only-token.json
 "$sablewire" tokens create customer --json >revoked-token.json
+"$sablewire" tsig-keys create customer --json >tsig-token.json
 "$sablewire" backup backup
 "$sablewire" tokens revoke customer "$(jq -r .id revoked-token.json)"
 "$sablewire" verify

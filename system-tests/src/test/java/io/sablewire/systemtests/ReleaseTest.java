@@ -2,6 +2,7 @@ package io.sablewire.systemtests;
 
 import static io.sablewire.systemtests.harness.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -20,6 +21,7 @@ import io.sablewire.systemtests.harness.TestCluster;
 import io.sablewire.systemtests.harness.TestDatabases;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +30,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.xbill.DNS.Message;
 import org.xbill.DNS.Rcode;
 import org.xbill.DNS.Section;
+import org.xbill.DNS.SimpleResolver;
+import org.xbill.DNS.TSIG;
 import org.xbill.DNS.Type;
 
 /**
@@ -88,6 +93,9 @@ class ReleaseTest {
         .isEqualTo(Rcode.REFUSED);
     cluster.assertVerified();
     assertUsage(1, 9);
+    if (Files.exists(data.resolve("tsig-token.json"))) {
+      assertTsigKeyIsAccepted(data.resolve("tsig-token.json"));
+    }
 
     // The first release had neither backups nor rollback points.
     boolean hasBackup = !archive.endsWith("0.1.0.tar.gz");
@@ -136,6 +144,26 @@ class ReleaseTest {
     runRelease("local", "start", "builder-1");
     dns.waitUntil("h100.swept.test", Type.A, reply -> reply.getRcode() != Rcode.SERVFAIL, TIMEOUT);
     assertThat(resolveRecords(dns, "h399.swept.test", Type.A)).containsExactly("30 192.0.2.2");
+  }
+
+  private void assertTsigKeyIsAccepted(Path keyFile) throws IOException {
+    JsonNode key = JSON.readTree(keyFile.toFile());
+    String address = cluster.readFile().findNode("api-1").dnsUpdateAddress();
+    SimpleResolver primary = new SimpleResolver(DnsProbe.parseAddress(address));
+    primary.setTCP(true);
+    primary.setTimeout(TIMEOUT);
+    primary.setTSIGKey(
+        new TSIG(TSIG.HMAC_SHA256, key.get("name").asText(), key.get("secret").asText()));
+    Message query = DnsProbe.createQuery("release.test", Type.SOA);
+
+    // An overloaded node answers SERVFAIL.
+    Message reply =
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> primary.send(query), message -> message.getRcode() != Rcode.SERVFAIL);
+
+    assertThat(reply.isVerified()).isTrue();
+    assertThat(reply.getRcode()).isEqualTo(Rcode.NOERROR);
   }
 
   private void assertUsage(int zoneCount, int recordCount) {
