@@ -70,7 +70,7 @@ final class TimedRewrite {
 
   /** An import replaces the edits that were saved before its request arrived. */
   void waitForImportJob() throws InterruptedException {
-    while (phases != null && !phases.hasJob() && !completion.isDone()) {
+    while (phases != null && !phases.hasJob() && savedNanos == null && !completion.isDone()) {
       Thread.sleep(1);
     }
   }
