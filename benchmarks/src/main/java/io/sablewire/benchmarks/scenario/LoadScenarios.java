@@ -134,6 +134,10 @@ final class LoadScenarios {
   /** Sends one untimed burst for every five seconds of {@code --warmup}. */
   static void warmUpBursts(BenchRun run, LoadDriver driver, Workload workload)
       throws InterruptedException {
+    // A peer has no JIT compiler, and could begin the window with a backlog of these bursts.
+    if (!(run.target instanceof SablewireTarget)) {
+      return;
+    }
     for (int seconds = 0; seconds < run.options.warmupSeconds; seconds += 5) {
       driver.startBurst("burst_warmup", run.options.burstSize, workload).waitUntilSent();
       driver.drainStreams();
