@@ -18,6 +18,7 @@ import io.sablewire.checker.history.Operation.UpdateSettings;
 import io.sablewire.checker.history.Operation.UpdateStatus;
 import io.sablewire.checker.history.RRset;
 import io.sablewire.checker.history.ZoneState;
+import io.sablewire.checker.model.KeyFormat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -99,6 +100,8 @@ public final class ApiCaller {
                   create.account(),
                   "status",
                   create.status(),
+                  "settings",
+                  KeyFormat.INITIAL_SETTINGS,
                   "allow_takeover",
                   true));
       case EditRecords edit -> {

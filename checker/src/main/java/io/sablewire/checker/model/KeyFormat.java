@@ -29,7 +29,9 @@ public final class KeyFormat {
 
   private static final HexFormat HEX = HexFormat.of();
   private static final Splitter LABELS = Splitter.on('.').omitEmptyStrings();
-  private static final Map<String, Object> DEFAULT_SETTINGS =
+
+  /** Each creation sends these, because a deployment can have other defaults. */
+  public static final Map<String, Object> INITIAL_SETTINGS =
       Map.ofEntries(
           Map.entry("min_ttl", 0),
           Map.entry("flatten_cnames", false),
@@ -126,7 +128,7 @@ public final class KeyFormat {
   }
 
   private static Object getSetting(ZoneState zone, String setting) {
-    return requireNonNull(zone.settings().getOrDefault(setting, DEFAULT_SETTINGS.get(setting)));
+    return requireNonNull(zone.settings().getOrDefault(setting, INITIAL_SETTINGS.get(setting)));
   }
 
   private static String encodeMetadata(ZoneState zone) {

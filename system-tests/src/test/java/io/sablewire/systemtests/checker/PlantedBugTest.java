@@ -42,7 +42,8 @@ class PlantedBugTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.start("--small");
+    // The checker must not depend on a deployment's defaults.
+    cluster = TestCluster.start("--small", "--set=api:default-nameservers=ns.example.net");
   }
 
   @AfterAll
