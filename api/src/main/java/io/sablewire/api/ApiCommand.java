@@ -87,6 +87,8 @@ import picocli.CommandLine.Option;
 /** Runs an API node. It holds no durable state. */
 @Command(name = "api", description = "Runs an API node in the foreground.")
 public final class ApiCommand implements Callable<Integer> {
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(8);
+
   @Mixin NodeOptions nodeOptions;
   @Mixin KafkaOptions kafkaOptions;
   @Mixin DatabaseOptions databaseOptions;
@@ -122,13 +124,6 @@ public final class ApiCommand implements Callable<Integer> {
       description =
           "Directory for the temporary files of zone file imports, the addresses of added shards, and the last seen changes.")
   Path dataDirectory;
-
-  @Option(
-      names = "--warm-up-timeout",
-      paramLabel = "DURATION",
-      description =
-          "Longest warm-up before the node listens, in ISO 8601; PT0S for none. Default: ${DEFAULT-VALUE}.")
-  Duration warmUpTimeout = Duration.ofSeconds(8);
 
   @Override
   public Integer call() throws Exception {
@@ -262,7 +257,7 @@ public final class ApiCommand implements Callable<Integer> {
             new AccountLimitRoutes(accounts, authenticator, database),
             new OperationsRoutes(
                 nodeOptions.getName(), writer, lagReader, database, store, cipher));
-    new WarmUp(node.getVertx(), database, warmUpTimeout).runRounds(peers::isOutage);
+    new WarmUp(node.getVertx(), database, WARM_UP_TIMEOUT).runRounds(peers::isOutage);
     ApiServer server =
         node.closeOnShutdown(
             new ApiServer(

@@ -61,9 +61,6 @@ record WarmUp(Vertx vertx, ZoneDatabase database, Duration timeout) {
     HttpClient client = vertx.createHttpClient(new HttpClientOptions().setKeepAlive(false));
     int roundCount = 0;
     try {
-      if (!timeout.isPositive()) {
-        return 0;
-      }
       int roundLimit =
           zones.listZones(null, 0, 1).isEmpty()
               ? NEW_CLUSTER_ROUND_COUNT

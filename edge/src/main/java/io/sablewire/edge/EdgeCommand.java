@@ -144,8 +144,11 @@ public final class EdgeCommand implements Callable<Integer> {
             nodeOptions,
             options.getAdvertisedAddress(),
             directory.resolve("edge.lock"),
-            status.getDataAge()::getAge,
-            metrics);
+            status.getDataAge()::getAge);
+    metrics.addGauge(
+        "witnessed",
+        "1 while enough witnesses hold the node's position for a reboot without the origin.",
+        () -> bound.isWitnessed() ? 1 : 0);
     StartupGate gate = new StartupGate(bound, frames, directory);
     node.setWaitReason(gate::getWaitReason);
     Subtree subtree = new Subtree(status, options.maxChildCount, metrics);

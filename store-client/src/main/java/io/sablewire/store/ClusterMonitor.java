@@ -201,10 +201,6 @@ public final class ClusterMonitor implements AutoCloseable {
     return syncTracker.awaitPosition(domain, position, timeout);
   }
 
-  void rotateRoot() {
-    selector.rotateRoot();
-  }
-
   StoreTransport getTransport() {
     return transport;
   }

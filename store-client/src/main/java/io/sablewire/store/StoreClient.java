@@ -145,10 +145,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
                 Kind.SMALL,
                 READ_TIMEOUT,
                 stub -> stub.read(request.setMinPosition(getReadPosition()).build())));
-    // A root of an earlier release has compared nothing.
-    return reply.hasFrameChecksum()
-        ? new LogHead(reply.getLogId(), reply.getPosition(), reply.getFrameChecksum())
-        : recorded;
+    return new LogHead(reply.getLogId(), reply.getPosition(), reply.getFrameChecksum());
   }
 
   /**
@@ -320,7 +317,7 @@ public final class StoreClient implements StoreReader, AutoCloseable {
 
   /** Makes reads prefer each root in turn. They still leave a root that is busier or unhealthy. */
   public void rotateRoot() {
-    monitor.rotateRoot();
+    monitor.getSelector().rotateRoot();
   }
 
   /** Returns the last reported status of every known node, without I/O. */

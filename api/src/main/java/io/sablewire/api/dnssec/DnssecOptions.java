@@ -11,6 +11,9 @@ import picocli.CommandLine.Option;
 
 /** The flags that time key rollovers and switch-offs. Shorter waits are safe only in trials. */
 public final class DnssecOptions {
+  // Lets KSK rollovers and switch-offs proceed without a customer's confirmation. Off by default,
+  // because its answers decide when keys are deleted: set it if you run a validating resolver on a
+  // trusted path (journal/review-of-dnssec.md).
   @Option(
       names = "--dnssec-resolver",
       paramLabel = "HOST:PORT",
@@ -42,6 +45,7 @@ public final class DnssecOptions {
 
   @Option(
       names = "--dnssec-check-interval",
+      hidden = true,
       paramLabel = "DURATION",
       description =
           "Time between checks of a zone in a rollover or a switch-off. Default: ${DEFAULT-VALUE}.")

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
-import io.sablewire.edge.replication.EdgeMetrics;
 import io.sablewire.runtime.AddressConverter;
 import io.sablewire.runtime.Node;
 import io.sablewire.runtime.NodeOptions;
@@ -70,8 +69,7 @@ public final class BoundOptions {
       NodeOptions nodeOptions,
       HostAndPort address,
       Path ownedFile,
-      Supplier<Duration> dataAge,
-      EdgeMetrics metrics)
+      Supplier<Duration> dataAge)
       throws IOException {
     String name = nodeOptions.getName();
     Path path =
@@ -100,10 +98,6 @@ public final class BoundOptions {
             stored,
             storage,
             Ticker.systemTicker());
-    metrics.addGauge(
-        "witnessed",
-        "1 while enough witnesses hold the node's position for a reboot without the origin.",
-        () -> bound.isWitnessed() ? 1 : 0);
     if (!others.isEmpty()) {
       node.startThread(
           "witness-client",

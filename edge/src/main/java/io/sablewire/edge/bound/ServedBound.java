@@ -219,7 +219,7 @@ public final class ServedBound {
   }
 
   /** Returns whether enough witnesses hold the bound for a start after a reboot. */
-  synchronized boolean isWitnessed() {
+  public synchronized boolean isWitnessed() {
     return !witnesses.isEmpty()
         && listHeldBounds().stream().filter(held -> Objects.equals(held, bound)).count()
             >= quorums.readCount();
