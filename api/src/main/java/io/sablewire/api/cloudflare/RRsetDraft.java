@@ -5,7 +5,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.zonedb.recordid.RecordKey;
 import java.util.HashMap;
 import java.util.HashSet;

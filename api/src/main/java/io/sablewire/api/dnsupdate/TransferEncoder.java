@@ -3,7 +3,7 @@ package io.sablewire.api.dnsupdate;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.RRset;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;

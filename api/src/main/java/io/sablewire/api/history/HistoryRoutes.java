@@ -17,7 +17,7 @@ import io.sablewire.api.zonefile.GenerationStager;
 import io.sablewire.api.zonefile.TransferSlots;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.NameKey;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.zonedb.ZoneDatabase;
 import io.sablewire.zonedb.history.ZoneHistory;
 import io.sablewire.zonedb.query.ZoneQueries;

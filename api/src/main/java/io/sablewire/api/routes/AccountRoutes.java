@@ -11,7 +11,7 @@ import io.sablewire.api.http.JsonInput;
 import io.sablewire.api.http.RouteGroup;
 import io.sablewire.api.http.Routes;
 import io.sablewire.core.model.Bytes;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.zonedb.query.AccountStore;
 import io.sablewire.zonedb.query.Credential;
 import io.sablewire.zonedb.query.Credential.Kind;

@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
 import io.sablewire.api.http.JsonInput;
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.zonedb.query.TokenScope;
 import io.sablewire.zonedb.query.ZoneQueries;
 import java.sql.SQLException;

@@ -1,7 +1,7 @@
 package io.sablewire.api.write;
 
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.zonedb.query.TokenScope;
 import org.xbill.DNS.Type;
 

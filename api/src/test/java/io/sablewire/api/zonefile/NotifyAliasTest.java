@@ -14,7 +14,7 @@ import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneWriter;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import java.nio.file.Path;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;

@@ -3,8 +3,8 @@ package io.sablewire.cli.commands;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.core.rdata.EntryTokenizer;
-import io.sablewire.core.rdata.RecordTypes;
 import java.util.ArrayList;
 import java.util.List;
 import org.xbill.DNS.Type;

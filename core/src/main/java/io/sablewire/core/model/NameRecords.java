@@ -2,7 +2,6 @@ package io.sablewire.core.model;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
-import io.sablewire.core.rdata.RecordTypes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;

@@ -4,6 +4,7 @@ import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.InvalidInputException;
 import io.sablewire.core.model.NameKey;
+import io.sablewire.core.model.RecordTypes;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;

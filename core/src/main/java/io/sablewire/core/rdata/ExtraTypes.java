@@ -3,6 +3,7 @@ package io.sablewire.core.rdata;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.sablewire.core.model.Bytes;
+import io.sablewire.core.model.RecordTypes;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;

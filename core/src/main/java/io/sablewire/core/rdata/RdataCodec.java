@@ -9,6 +9,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.net.InetAddresses;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.RecordTypes;
 import java.io.IOException;
 import java.net.Inet6Address;
 import java.net.UnknownHostException;

@@ -4,6 +4,7 @@ import static io.sablewire.core.rdata.FieldText.checkInput;
 
 import com.google.common.collect.ImmutableMap;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.RecordTypes;
 import java.util.Map;
 import org.xbill.DNS.DNSInput;
 import org.xbill.DNS.DNSSEC;

@@ -9,6 +9,7 @@ import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.RecordTypes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sablewire.core.model.Bytes;
 import io.sablewire.core.model.InvalidInputException;
+import io.sablewire.core.model.RecordTypes;
 import java.util.HexFormat;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

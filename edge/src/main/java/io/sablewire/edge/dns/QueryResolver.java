@@ -12,7 +12,7 @@ import io.sablewire.core.model.DnssecRules;
 import io.sablewire.core.model.NameKey;
 import io.sablewire.core.model.NameRecords;
 import io.sablewire.core.model.RRset;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.edge.alias.TargetAnswer;
 import io.sablewire.edge.dns.Response.Entry;
 import java.util.ArrayList;

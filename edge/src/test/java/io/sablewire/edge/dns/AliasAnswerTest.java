@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.core.model.DnsName;
 import io.sablewire.core.model.RRset;
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.core.model.ZoneStatus;
 import io.sablewire.core.rdata.RdataCodec;
-import io.sablewire.core.rdata.RecordTypes;
 import io.sablewire.edge.alias.TargetAnswer;
 import io.sablewire.edge.alias.TargetKey;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.sablewire.edge.dns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sablewire.core.model.DnsName;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.edge.alias.PendingLookupException;
 import io.sablewire.edge.alias.TargetAnswer;
 import io.sablewire.edge.alias.TargetAnswer.State;

@@ -10,7 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sablewire.cli.client.ApiClient;
 import io.sablewire.cli.client.ApiRequest;
 import io.sablewire.cli.client.DnsProbe;
-import io.sablewire.core.rdata.RecordTypes;
+import io.sablewire.core.model.RecordTypes;
 import io.sablewire.launcher.node.Role;
 import io.sablewire.systemtests.api.RawClient.TestZone;
 import io.sablewire.systemtests.harness.DnsQueries;

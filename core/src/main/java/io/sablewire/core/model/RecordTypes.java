@@ -1,8 +1,7 @@
-package io.sablewire.core.rdata;
+package io.sablewire.core.model;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableBiMap;
-import io.sablewire.core.model.InvalidInputException;
 import org.xbill.DNS.Type;
 
 /** Record type mnemonics, including the {@code TYPEnnn} form of RFC 3597. */
