@@ -66,4 +66,5 @@ The rewrite's upload withholds its end until the import's job exists and the edi
 and the demo fails on an old answer after a new one, or on any other answer. dnsjava validates the chain from the API's DS record to an answer.
 
 One run of the default cluster on two cores of a busy machine took 110 s: 54 s to start, and 5 s for the two new steps up to the import's commit and the first signatures.
+Three runs of `demo --small` on two cores took 40 to 55 s.
 `DemoTest` runs the steps with 21,000 records on the shared cluster. It does not cover the command's start, `verify` and stop.
