@@ -19,11 +19,10 @@ had the same setup. Both now download until a table is reused, and one more test
 
 ## Open: a root with a wrong state
 
-`EdgeStoreTest.appliesABatchThatARootWithAWrongStateRejects` is a `@KnownBug`. Before verdicts, such a root damaged only itself.
+Relays now [check each rejection](relay-verdicts.md#verdicts), but `EdgeStoreTest.rejectsABatchThatARootWithAWrongStateAccepts` is a `@KnownBug`. Before verdicts, such a root damaged only itself.
 
 | Option | Why it was not built |
 | --- | --- |
-| A relay guards each frame that has a rejection | It finds wrong rejections, but not the batch that a builder bases on the wrong state |
 | A relay's digest does not count against a majority of roots | A root that has copied a damaged one would overrule every site |
 | Roots compare a running hash of their verdicts, and one that is outvoted drops its children | The best candidate: it acts at the first wrong verdict instead of hours later. It needs three roots and a rule for replayed frames |
 

@@ -1,5 +1,6 @@
 package io.sablewire.api.dnssec;
 
+import static io.sablewire.api.dnssec.ParentReaderTest.callWithStub;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -27,6 +28,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.xbill.DNS.Rcode;
+import org.xbill.DNS.Section;
 import org.xbill.DNS.Type;
 
 /** An empty DS list ends a switch-off, so only the parent that validators use may supply it. */
@@ -108,6 +111,21 @@ class HostedParentTest {
     assertThat(reader.resolveStatedDs(child, keys, List.of())).isEmpty();
     putRecord(parent, "child.copy.test", Type.DS, DS);
     assertThat(reader.resolveStatedDs(child, keys, List.of())).isEqualTo(dsRdata);
+  }
+
+  @Test
+  void endsASwitchOffByTheResolversDenial() throws Exception {
+    DnsName child = DnsName.parse("child.resolved.test");
+    KeySet keys = generateKeys().switchOff();
+    ParentReaderTest.ResolverCall<Boolean> call =
+        address ->
+            new ParentReader(new ZoneQueries(fixture.database), address).provesDs(child, keys);
+
+    assertThat(callWithStub(Rcode.NOERROR, Section.ANSWER, child, Type.DS, DS, call)).isFalse();
+    String soa = "a. b. 1 2 3 4 5";
+    assertThat(
+            callWithStub(Rcode.NOERROR, Section.AUTHORITY, child.getParent(), Type.SOA, soa, call))
+        .isTrue();
   }
 
   private static Optional<List<Bytes>> readDs(String domain) throws Exception {

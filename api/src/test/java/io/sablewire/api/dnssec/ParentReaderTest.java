@@ -57,9 +57,20 @@ class ParentReaderTest {
     return queryStub(rcode, section, type == Type.SOA ? DOMAIN.getParent() : DOMAIN, type, rdata);
   }
 
-  /** Queries a resolver on loopback whose reply has one record. */
   private static List<Bytes> queryStub(
       int rcode, int section, DnsName owner, int type, String rdata) throws IOException {
+    return callWithStub(
+        rcode, section, owner, type, rdata, address -> ParentReader.queryDs(address, DOMAIN));
+  }
+
+  interface ResolverCall<T> {
+    T call(HostAndPort address) throws IOException;
+  }
+
+  /** Runs {@code call} against a resolver on loopback whose only reply has one record. */
+  static <T> T callWithStub(
+      int rcode, int section, DnsName owner, int type, String rdata, ResolverCall<T> call)
+      throws IOException {
     Record record = Record.fromString(owner.toName(), type, DClass.IN, 60, rdata, Name.root);
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Thread.startVirtualThread(
@@ -77,9 +88,8 @@ class ParentReaderTest {
                   return reply;
                 }
               }));
-      return ParentReader.queryDs(
-          HostAndPort.fromParts(server.getInetAddress().getHostAddress(), server.getLocalPort()),
-          DOMAIN);
+      return call.call(
+          HostAndPort.fromParts(server.getInetAddress().getHostAddress(), server.getLocalPort()));
     }
   }
 }
