@@ -81,6 +81,8 @@ public final class ParentUpstream implements Upstream {
   private long detachedNanos = System.nanoTime();
   // Whether the last search, which began without a parent, found no node to stream from.
   private boolean hasFoundNoSource;
+  // From a move of the replica's cursor until the next search has ended.
+  private boolean isReattaching;
 
   public ParentUpstream(
       List<HostAndPort> seeds,
@@ -104,6 +106,7 @@ public final class ParentUpstream implements Upstream {
   public Poll poll(LogCursor cursor) throws InterruptedException {
     if (inbox.resetIfMoved(cursor)) {
       hasFoundNoSource = false;
+      isReattaching = true;
       closeLinks("the replica moved to position=" + cursor.position());
     }
     maintainLinks();
@@ -120,6 +123,11 @@ public final class ParentUpstream implements Upstream {
 
   /** Returns the time until it must be called again. */
   private Duration maintainBackupFeed() {
+    // After a failed write, more frames would fail too. The replicator would then back off without
+    // a parent, and changes would be in_sync while this node counts as unreachable.
+    if (isReattaching) {
+      return POLL_TIMEOUT;
+    }
     ParentLink current = link;
     long remainingNanos = current == null ? 0 : current.getNanosUntilStall();
     if (remainingNanos > 0) {
@@ -282,6 +290,7 @@ public final class ParentUpstream implements Upstream {
   private @Nullable CheckpointPeer finishSearch(Search finished, LogCursor cursor) {
     search = null;
     hasFoundNoSource = false;
+    isReattaching = false;
     scheduleReview();
     if (finished.task().state() == Future.State.FAILED) {
       handleSearchFailure(finished.task().exceptionNow());
