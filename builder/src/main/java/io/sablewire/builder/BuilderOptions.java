@@ -46,7 +46,7 @@ final class BuilderOptions {
       paramLabel = "SECONDS",
       description =
           "An image that most edge nodes lack is discarded, and its import fails, if no further node"
-              + " gets it for this long plus 1 s per MB. Also the longest wait for the slower half. Default: ${DEFAULT-VALUE}.")
+              + " gets it for this long plus 1 s per MB. Also the longest wait for the slower half, and for a root that can store it. Default: ${DEFAULT-VALUE}.")
   int distributionTimeoutSeconds = 120;
 
   @Option(

@@ -65,7 +65,6 @@ public final class StagingScheduler {
   private static final int MAX_ZONES = 20_000;
 
   private static final int FAILURES_BEFORE_FLAG = 3;
-  private static final int MAX_UPLOAD_FAILURES = 3;
   private static final Duration UPLOAD_RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration SEAL_INTERVAL = Duration.ofMillis(100);
   private static final Duration AVAILABILITY_INTERVAL = Duration.ofMillis(20);
@@ -190,17 +189,23 @@ public final class StagingScheduler {
     } catch (CancellationException e) {
       return Optional.empty();
     } catch (ExecutionException | SQLException | RuntimeException e) {
-      String cause = String.valueOf(Throwables.getRootCause(e).getMessage());
-      LOG.atWarn()
-          .addKeyValue("domain", work.domain)
-          .addKeyValue("zone_id", work.zoneId)
-          .log("Cannot stage the zone; retrying: {}", cause);
+      String cause = logRetry(work, e);
       boolean isTransient = e instanceof SQLException || TransientErrors.isTransient(e);
       if (!isTransient && work.failureCount + 1 >= FAILURES_BEFORE_FLAG) {
         scheduler.addScanFailure(work.domain, Ascii.truncate(cause, 500, "..."));
       }
       return Optional.of(work.recordFailure());
     }
+  }
+
+  /** Returns the message of the root cause of {@code failure}. */
+  private static String logRetry(ZoneWork work, Exception failure) {
+    String cause = String.valueOf(Throwables.getRootCause(failure).getMessage());
+    LOG.atWarn()
+        .addKeyValue("domain", work.domain)
+        .addKeyValue("zone_id", work.zoneId)
+        .log("Cannot stage the zone; retrying: {}", cause);
+    return cause;
   }
 
   /** The account only orders the work, so a failed query does not delay it. */
@@ -273,10 +278,17 @@ public final class StagingScheduler {
     try {
       step = stager.planStep(task, createContext(work)).orElse(null);
     } catch (UploadSink.UploadException e) {
-      if (job != null && stagesJob) {
-        recordFailedUpload(work, job);
+      if (job == null || !stagesJob) {
+        throw e;
       }
-      throw e;
+      if (work.recordFailedUpload(job.id(), distributionTimeout)) {
+        // A commit would hold the zone indefinitely.
+        jobs.failJob(job, "No edge node could store the zone's image");
+        throw e;
+      }
+      // Not counted by recordFailure, which would end the job's heartbeats and let it commit.
+      logRetry(work, e);
+      return Optional.of(UPLOAD_RETRY_DELAY);
     }
     if (step instanceof ZoneStep.Announce announce) {
       LOG.atInfo()
@@ -295,18 +307,6 @@ public final class StagingScheduler {
     }
     boolean isDue = work.scannedRowCount > 0 || (job != null && !isJobStaged);
     return isDue ? Optional.of(work.recordFailure()) : Optional.empty();
-  }
-
-  /** The store has answered before each attempt. A commit would hold the zone indefinitely. */
-  private void recordFailedUpload(ZoneWork work, StagingJob job)
-      throws InterruptedException, SQLException {
-    work.uploadFailureCount = work.uploadJobId == job.id() ? work.uploadFailureCount + 1 : 1;
-    work.uploadJobId = job.id();
-    if (work.uploadFailureCount >= MAX_UPLOAD_FAILURES) {
-      jobs.failJob(job, "No edge node could store the zone's image");
-    } else {
-      Thread.sleep(UPLOAD_RETRY_DELAY);
-    }
   }
 
   /** A commit without the image would hold the zone, so its job fails. Other work starts again. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class ZoneWork {
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(3);
 
+  private static final int MIN_UPLOAD_ATTEMPTS = 3;
   private static final int MAX_FAILURES = 3;
 
   final DnsName domain;
@@ -19,8 +20,9 @@ final class ZoneWork {
   boolean isReconcileIgnored;
   int failureCount;
   // The failed uploads of the job uploadJobId.
-  int uploadFailureCount;
-  long uploadJobId;
+  private int uploadFailureCount;
+  private long firstUploadFailureNanos;
+  private long uploadJobId;
   // Whether a scan has read rows since the last failure or step.
   private boolean hasScanned;
   private boolean hasSucceeded;
@@ -65,6 +67,20 @@ final class ZoneWork {
     // An outage must not count toward the timeout of a distribution.
     distribution = null;
     return backoff.computeNextDelay();
+  }
+
+  /**
+   * Returns whether the uploads of {@code jobId} have failed repeatedly, and for {@code timeout}.
+   */
+  boolean recordFailedUpload(long jobId, Duration timeout) {
+    if (uploadJobId != jobId) {
+      uploadJobId = jobId;
+      uploadFailureCount = 0;
+      firstUploadFailureNanos = System.nanoTime();
+    }
+    uploadFailureCount++;
+    return uploadFailureCount >= MIN_UPLOAD_ATTEMPTS
+        && System.nanoTime() - firstUploadFailureNanos >= timeout.toNanos();
   }
 
   /** Records that a step was taken, or that a staged image is being distributed. */

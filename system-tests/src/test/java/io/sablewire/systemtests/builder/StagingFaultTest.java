@@ -83,19 +83,34 @@ class StagingFaultTest {
   }
 
   @Test
+  void commitsAJobOnceARootCanStoreItsImageAgain() throws Exception {
+    TestZone zone = fixture.createZone();
+    String jobPath;
+    try (var _ = new BlockedImages(fixture.cluster, "edge-1")) {
+      jobPath = startImport(zone, "192.0.2.5");
+      awaitCondition().until(() -> countFailures(zone) > 3 || hasEnded(fetchJob(jobPath)));
+    }
+
+    JsonNode job = waitUntilEnded(jobPath);
+
+    assertThat(job.get("state").asText()).as("%s", job).isEqualTo("committed");
+    fixture.waitUntilInSync(zone, job.get("version").asLong());
+    assertThat(fixture.queryAddresses(zone, "h00001")).containsExactly("192.0.2.5");
+  }
+
+  @Test
   void failsAJobWhoseImageNoRootCanStoreAndKeepsServingTheZone() throws Exception {
     TestZone zone = fixture.createZone();
+    restartBuilder("--set=builder:distribution-timeout-seconds=2");
     try (var _ = new BlockedImages(fixture.cluster, "edge-1")) {
       String jobPath = startImport(zone, "192.0.2.3");
 
-      JsonNode job =
-          awaitCondition()
-              .until(
-                  () -> fixture.api.fetchJson(ApiRequest.get(jobPath)).join(),
-                  reply -> !reply.get("state").asText().equals("staging"));
+      JsonNode job = waitUntilEnded(jobPath);
 
       assertThat(job.get("error").toString()).contains("No edge node could store");
       fixture.waitUntilInSync(zone, fixture.setAddress(zone, "www", "192.0.2.4").join());
+    } finally {
+      restartBuilder("--set=builder:distribution-timeout-seconds=120");
     }
   }
 
@@ -106,11 +121,7 @@ class StagingFaultTest {
     try (var _ = new BlockedImages(fixture.cluster, "edge-2", "edge-3")) {
       String jobPath = startImport(zone, "192.0.2.3");
 
-      JsonNode job =
-          awaitCondition()
-              .until(
-                  () -> fixture.api.fetchJson(ApiRequest.get(jobPath)).join(),
-                  reply -> !reply.get("state").asText().equals("staging"));
+      JsonNode job = waitUntilEnded(jobPath);
 
       assertThat(job.get("error").toString()).contains("of 3 edge nodes could fetch");
       awaitCondition().until(() -> readStagedImage(zone) == null);
@@ -137,6 +148,18 @@ class StagingFaultTest {
                 .withHeader("Prefer", "respond-async"),
             new ByteArrayInputStream(zoneFile.getBytes(UTF_8)));
     return ApiClient.getZonePath(zone.id()) + "/imports/" + reply.get("import_id").asText();
+  }
+
+  private static JsonNode fetchJob(String jobPath) {
+    return fixture.api.fetchJson(ApiRequest.get(jobPath)).join();
+  }
+
+  private static boolean hasEnded(JsonNode job) {
+    return !job.get("state").asText().equals("staging");
+  }
+
+  private static JsonNode waitUntilEnded(String jobPath) {
+    return awaitCondition().until(() -> fetchJob(jobPath), StagingFaultTest::hasEnded);
   }
 
   private static StagedImage readStagedImage(TestZone zone) {
