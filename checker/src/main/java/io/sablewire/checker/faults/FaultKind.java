@@ -52,8 +52,8 @@ public enum FaultKind {
   /** Restarts one or all edge nodes without their image files. */
   IMAGE_LOSS("edge"),
   /**
-   * One edge node cannot store images, so it lacks one at the switch; or none can, so the zone is
-   * held.
+   * One edge node cannot store images, so it lacks one at the switch; or none can, so the job
+   * waits.
    */
   IMAGE_BLOCK("edge");
 
