@@ -73,7 +73,7 @@ public final class DigestCoordinator {
     }
   }
 
-  private void advanceRound(Collection<Site> sites, Duration interval) {
+  void advanceRound(Collection<Site> sites, Duration interval) {
     List<Digest> digests = sites.stream().map(Site::getDigest).toList();
     long position = digests.stream().mapToLong(Digest::getPosition).max().orElseThrow();
     Multiset<Digest> votes =

@@ -54,7 +54,7 @@ public final class ReplicationService extends ReplicationImplBase {
     Calls.sendReply(responses, () -> CompletableFuture.completedFuture(createProbeReply(request)));
   }
 
-  private ProbeReply createProbeReply(ProbeRequest request) {
+  ProbeReply createProbeReply(ProbeRequest request) {
     if (request.getName().isEmpty()) {
       return ProbeReply.getDefaultInstance();
     }
