@@ -54,9 +54,11 @@ public final class AliasCheckingWriter implements ZoneWriter {
     return switch (request) {
       case UpdateZone update when setsNotifyTargets(update) ->
           scanUpdatedZone(update)
-              .thenCompose(version -> writer.submit(addVersion(update, version)));
+              .thenCompose(
+                  version -> writer.submit(addVersion(restartTimeout(update, version), version)));
       case DryRun(UpdateZone update) when setsNotifyTargets(update) ->
-          scanUpdatedZone(update).thenCompose(_ -> writer.submit(request));
+          scanUpdatedZone(update)
+              .thenCompose(version -> writer.submit(new DryRun(restartTimeout(update, version))));
       case RollBack rollback ->
           submitRollback(
               rollback,
@@ -80,6 +82,16 @@ public final class AliasCheckingWriter implements ZoneWriter {
 
   private static boolean setsNotifyTargets(UpdateZone update) {
     return !update.settings().path(Setting.NOTIFY_TARGETS.toString()).isEmpty();
+  }
+
+  /** The scan of a large zone outlasts the request's timeout. Version -1 means no scan. */
+  private static UpdateZone restartTimeout(UpdateZone update, long scannedVersion) {
+    ZoneTarget target = update.target();
+    return new UpdateZone(
+        scannedVersion < 0 ? target : target.withGuard(target.guard().restartTimeout()),
+        update.status(),
+        update.settings(),
+        update.allowsTakeover());
   }
 
   private static UpdateZone addVersion(UpdateZone update, long scannedVersion) {

@@ -194,8 +194,9 @@ final class ZoneImporter implements AutoCloseable {
       ObjectNode settings = report.getSettings();
       // As the commit of an unsigned file would, this ends the rules of a presigned zone.
       settings.putIfAbsent(Setting.PRESIGNED.toString(), settings.nullNode());
+      ZoneTarget restarted = target.withGuard(target.guard().restartTimeout());
       writer
-          .submit(new WriteRequest.DryRun(new WriteRequest.UpdateZone(target, null, settings)))
+          .submit(new WriteRequest.DryRun(new WriteRequest.UpdateZone(restarted, null, settings)))
           .join();
       return result;
     }

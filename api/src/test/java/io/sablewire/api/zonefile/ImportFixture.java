@@ -123,6 +123,13 @@ final class ImportFixture implements AutoCloseable {
     return task;
   }
 
+  /** Returns the target of a request that arrived longer ago than the writer's timeout. */
+  ZoneTarget createExpiredTarget() {
+    long arrivalNanos = System.nanoTime() - Duration.ofHours(1).toNanos();
+    return target.withGuard(
+        new RetryGuard(null, RetryGuard.NO_DEADLINE, arrivalNanos, CredentialCheck.NONE));
+  }
+
   static InputStream openText(String text) {
     return new ByteArrayInputStream(text.getBytes(US_ASCII));
   }

@@ -68,6 +68,21 @@ class LongImportTest {
   }
 
   @Test
+  void completesADryRunThatOutlastsTheRequestTimeout() throws Exception {
+    try (ImportFixture fixture = new ImportFixture(directory)) {
+      ImportResult result =
+          fixture.importer.importZoneFile(
+              fixture.createExpiredTarget(),
+              ImportFixture.DOMAIN,
+              ImportFixture.openText("www 60 A 192.0.2.1"),
+              new ZoneImporter.Mode(false, true, false, false));
+
+      assertThat(result.recordCount()).isOne();
+      assertThat(fixture.readZone()).isEmpty();
+    }
+  }
+
+  @Test
   void waitsUntilAnAbandonedUploadHasLeftItsJob() throws Exception {
     CountDownLatch isReading = new CountDownLatch(1);
     InputStream failingUpload =

@@ -13,10 +13,12 @@ import io.sablewire.api.transfer.AliasCheckingWriter;
 import io.sablewire.api.write.WriteFixture;
 import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
+import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
 import io.sablewire.core.model.RecordTypes;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +50,17 @@ class NotifyAliasTest {
     WriteResult result =
         setNotifyTargetsAfterEdit(createPatch("www", Type.A, ImportFixture.createAddress(1)));
     assertThat(result.change().settingNames()).containsExactly("notify_targets");
+  }
+
+  /** The request's timeout has passed by the end of the scan, as in a zone of 20M records. */
+  @Test
+  void restartsTheRequestTimeoutAfterTheScan() throws Exception {
+    WriteRequest.UpdateZone update = createUpdate(fixture.createExpiredTarget());
+
+    assertThat(submitWithTimelyAccessCheck(new WriteRequest.DryRun(update)).change().settingNames())
+        .containsExactly("notify_targets");
+    assertThat(submitWithTimelyAccessCheck(update).change().settingNames())
+        .containsExactly("notify_targets");
   }
 
   @Test
@@ -85,6 +98,15 @@ class NotifyAliasTest {
     assertRefused(() -> writer.submit(new WriteRequest.RollBack(fixture.target, removal)).join());
   }
 
+  /** Replaces the dry run that precedes the scan by one whose timeout has not passed. */
+  private WriteResult submitWithTimelyAccessCheck(WriteRequest request) throws Exception {
+    WriteRequest accessCheck = new WriteRequest.DryRun(createUpdate(fixture.target));
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    ZoneWriter delegate =
+        next -> fixture.writes.writer.submit(isFirst.getAndSet(false) ? accessCheck : next);
+    return new AliasCheckingWriter(delegate, fixture.writes.database).submit(request).join();
+  }
+
   private void restoreZone(long version) {
     writer.submit(new WriteRequest.RestoreZone(fixture.target, DOMAIN, version, true)).join();
   }
@@ -100,15 +122,14 @@ class NotifyAliasTest {
     return setNotifyTargets(new AliasCheckingWriter(editingWriter, fixture.writes.database));
   }
 
-  /** No notifier runs. */
   private WriteResult setNotifyTargets(ZoneWriter zoneWriter) throws Exception {
-    return zoneWriter
-        .submit(
-            new WriteRequest.UpdateZone(
-                fixture.target,
-                null,
-                WriteFixture.parseJson("{'notify_targets':['192.0.2.1:53']}")))
-        .join();
+    return zoneWriter.submit(createUpdate(fixture.target)).join();
+  }
+
+  /** No notifier runs. */
+  private static WriteRequest.UpdateZone createUpdate(ZoneTarget target) throws Exception {
+    return new WriteRequest.UpdateZone(
+        target, null, WriteFixture.parseJson("{'notify_targets':['192.0.2.1:53']}"));
   }
 
   private static void assertRefused(ThrowingCallable write) {
