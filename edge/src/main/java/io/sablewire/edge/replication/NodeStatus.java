@@ -100,6 +100,10 @@ public final class NodeStatus {
     dnssecKeyIds = cipher.getKeyIds().stream().map(HexFormat::fromHexDigitsToLong).toList();
   }
 
+  List<Long> getDnssecKeyIds() {
+    return dnssecKeyIds;
+  }
+
   public DataAge getDataAge() {
     return dataAge;
   }

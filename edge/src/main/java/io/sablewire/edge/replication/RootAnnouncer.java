@@ -19,10 +19,16 @@ public record RootAnnouncer(NodeStatus status, EdgeLogWriter writer) {
 
   /** Appends a barrier that names this root, and returns its position. */
   CompletableFuture<Long> appendAnnouncement() {
-    return writer.appendControlRecord(
-        EdgeLogWriter.createBarrier()
-            .addRoots(Root.newBuilder().setName(status.name).setAddress(status.address.toString()))
-            .build());
+    return writer.appendControlRecord(createAnnouncement(status));
+  }
+
+  static LogRecord createAnnouncement(NodeStatus status) {
+    Root.Builder root =
+        Root.newBuilder()
+            .setName(status.name)
+            .setAddress(status.address.toString())
+            .addAllDnssecKeyIds(status.getDnssecKeyIds());
+    return EdgeLogWriter.createBarrier().addRoots(root).build();
   }
 
   /** Repeats the announcement for disconnected peers that have missed it, until interrupted. */
@@ -38,6 +44,11 @@ public record RootAnnouncer(NodeStatus status, EdgeLogWriter writer) {
   static List<Site> listRoots(LogRecord record) {
     return Lists.transform(
         record.getRootsList(),
-        root -> Site.newBuilder().setName(root.getName()).setAddress(root.getAddress()).build());
+        root ->
+            Site.newBuilder()
+                .setName(root.getName())
+                .setAddress(root.getAddress())
+                .addAllDnssecKeyIds(root.getDnssecKeyIdsList())
+                .build());
   }
 }
