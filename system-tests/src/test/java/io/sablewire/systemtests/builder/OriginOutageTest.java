@@ -60,9 +60,9 @@ final class OriginOutageTest {
     for (String relay : RELAYS) {
       assertFirstAnswer(relay, NEW_ADDRESS);
     }
-    setAddress("192.0.2.3");
+    setAddressOnAllEdges("192.0.2.3");
     for (String relay : RELAYS) {
-      waitUntilAddress(relay, "192.0.2.3");
+      assertFirstAnswer(relay, "192.0.2.3");
       awaitCondition()
           .until(() -> cluster.readMetric("sablewire_edge_data_age_seconds", relay) < 5);
     }
@@ -184,6 +184,15 @@ final class OriginOutageTest {
 
   private void setAddress(String address) {
     FIXTURE.waitUntilInSync(zone, FIXTURE.setAddress(zone, "www", address).join());
+  }
+
+  /** Returns once the change's status counts every edge node as in sync. */
+  private void setAddressOnAllEdges(String address) {
+    long version = FIXTURE.setAddress(zone, "www", address).join();
+    awaitCondition()
+        .until(
+            () -> FIXTURE.api.waitUntilInSync(zone.id(), version, TestCluster.TIMEOUT),
+            status -> status.get("edges_in_sync").asInt() == ROOTS.size() + RELAYS.size());
   }
 
   private void powerOff(String name) throws Exception {
