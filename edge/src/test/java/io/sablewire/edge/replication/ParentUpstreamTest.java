@@ -77,13 +77,11 @@ final class ParentUpstreamTest {
               status,
               new Subtree(status, 1, metrics),
               metrics)) {
+        // The first frames can overtake the first search.
+        waitForFrames(upstream);
         // The cursor never advances, as after a failed write.
-        for (int attempt = 0; attempt < 5; attempt++) {
-          await()
-              .atMost(Duration.ofSeconds(60))
-              .pollInSameThread()
-              .pollInterval(Duration.ofMillis(1))
-              .until(() -> !upstream.poll(LogCursor.START).frames().isEmpty());
+        for (int attempt = 1; attempt < 5; attempt++) {
+          waitForFrames(upstream);
 
           // True only once a search has ended since the previous attempt.
           assertThat(upstream.hasCaughtUpWithPeers()).as("attempt=%d", attempt).isTrue();
@@ -92,5 +90,13 @@ final class ParentUpstreamTest {
     } finally {
       server.shutdownNow();
     }
+  }
+
+  private static void waitForFrames(ParentUpstream upstream) {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .pollInSameThread()
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> !upstream.poll(LogCursor.START).frames().isEmpty());
   }
 }
