@@ -1,6 +1,6 @@
 # Review of the last changes before release 1.0.0
 
-A review (model-run), which wrote none of the code, read the product and test changes from `05ebd8f3` to `84f67781`, and `RunningUploads`. Most verdicts below come from reading; the runs are named.
+A review (model-run), which wrote none of the code, read the product and test changes from `05ebd8f3` to `7d157eec`, and `RunningUploads`. Most verdicts below come from reading; the runs are named.
 
 ## Finds
 
@@ -12,7 +12,7 @@ Each test failed without its fix.
 | For the same reason, `notify_targets` could not be set or explained on a zone whose scan for an ALIAS takes over 15 s: about 17M records, by the [measured rate](review-of-alias.md) | The same | `NotifyAliasTest` |
 | Roots know each other by announcements, which had no key ids. An API node that started while a root was down would refuse to create any DNSSEC key, and blame the key file | The announcement has the ids | `RootAnnouncerTest` |
 | `ParentUpstreamTest` failed if its first search was delayed, here by a planted sleep of 300 ms: the backup feed then delivers the first frames | It asserts from the second delivery on. It passes with the sleep, and still fails without the product's fix | |
-| Since `81172f1a`, `OriginOutageTest` only waited for the last edit, so it no longer checked `in_sync` after the outage | It waits until the status counts all five nodes, and then requires the first answer. It passed in two runs | |
+| Since `81172f1a`, `OriginOutageTest` only waited for the last edit, so it no longer checked `in_sync` after the outage | It waits until the status counts all five nodes, and then requires the first answer. It passed in three runs | |
 
 After the fixes, on a `--small` cluster with two roots, a dry run with an upload of 18 s got 200, and a restarted API node enabled DNSSEC while one root was down.
 
@@ -29,7 +29,7 @@ The manual states it. Reading the history in pages before the transaction would 
 | DNSSEC, drain proofs | Every generated key passes the check. Without a resolver, no wait for a parent ends by itself. The proof's address is the one that the node reports |
 | Secondary zones | A move copies timers while it still needs its source, and can repeat that. A backup without the table loads. An excess download does not fall back to AXFR |
 | ALIAS beside `notify_targets` | Imports, their jobs, rollbacks and reverts reach a check. No dry run contains a rollback |
-| Removed flags and fallbacks | Each removed flag of `9b5ac332` has an upgrade step, and so has the one documented metric that is gone. No path or command is gone. Its builders and roots send the fields that are now required. No stored format changed. `--unset` recovered a cluster that had `builder:workers` |
+| Removed flags and fallbacks | Each removed flag of `9b5ac332` has an upgrade step, and so has the one documented metric that is gone. No path or command is gone. Its builders and roots send the fields that are now required. No stored format changed, and `ReleaseTest` passed. `--unset` recovered a cluster that had `builder:workers` |
 | Reattaching after a failed write, retries of an image's upload | A search always follows the reset. The retries end with the distribution timeout, though each compiles the image again |
 | The splits of `ClusterMonitor` and `ReplicaSnapshot` | Code only moved |
 | `RunningUploads` | Every wait ends after 15 s, also that of two uploads that are abandoned at once |
@@ -51,5 +51,5 @@ The manual states it. Reading the history in pages before the transaction would 
 ## Not checked
 
 - No zone of 17M records was scanned: the tests backdate the request. The command-line client's attempts end after 60 s, about the scan time of 60M records.
-- No upgrade, `ReleaseTest`, checker run or whole suite was run, and the relay, builder and secondary-zone changes got no new fault run.
+- No upgrade under load, checker run or whole suite was run, and the relay, builder and secondary-zone changes got no new fault run.
 - The rewritten manual, the benchmarks' scripts, `9135cce4` and `a3bbe43e` were not read. Of the model in `TreeSimulation`, only what could make its test fail was.
