@@ -35,6 +35,19 @@ None of these had failed in a recorded run.
 | `ForwardingTest` expected the owner to save each write, but after a commit of 1 s the entry node rightly saves it | Only the three tests of a stalled owner use that timeout |
 | `ImportJobTest` had to load 21,000 records before a deadline of 3 s | 8 s |
 
+## Full runs
+
+| Commit | System tests | Failures |
+| --- | --- | --- |
+| `05ebd8f3`, before these fixes | 566 | None |
+| `38cdd8c3` | 569 | None |
+| `dd8b614e` | 570 | `DataAgeTest` |
+
+`DataAgeTest` found a race in the product. A restarted edge node exported `sablewire_edge_data_age_seconds` a few milliseconds before it had loaded its saved age, and the test's scrape read 0.003 instead of over 8.
+The gauge is now registered after the load. The test is unchanged.
+
+Eighteen of the newer system test classes also passed three more runs, as did 28 unit test classes with threads or sockets. No run left a PostgreSQL process behind, so the backends that once outlived their server remain unexplained.
+
 ## Not changed
 
 - `fsync=off` for `TestPostgres` would remove disk stalls, but change the timing of every database test at once.

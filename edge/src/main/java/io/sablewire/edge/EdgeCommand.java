@@ -137,6 +137,11 @@ public final class EdgeCommand implements Callable<Integer> {
     Path ageFile = directory.resolve("last-current");
     boolean hasRunBefore = Files.exists(ageFile);
     status.getDataAge().loadAge(ageFile);
+    // Not before loadAge, or a scrape would report a restarted node's old data as current.
+    metrics.addGauge(
+        "data_age_seconds",
+        "Time since the node last knew that it was current.",
+        () -> status.getDataAge().getAge().toMillis() / 1e3);
     node.startThread("data-age", () -> status.getDataAge().runSaves(ageFile));
     ServedBound bound =
         boundOptions.startBound(

@@ -69,10 +69,6 @@ public final class NodeStatus {
     this.isRoot = isRoot;
     this.store = store;
     dataAge = new DataAge(Ticker.systemTicker(), () -> isOutdated() ? -1 : getPosition());
-    metrics.addGauge(
-        "data_age_seconds",
-        "Time since the node last knew that it was current.",
-        () -> dataAge.getAge().toMillis() / 1e3);
     metrics.addGauge("position", "Edge-log records applied.", this::getPosition);
     metrics.addGauge(
         "lag_seconds",
