@@ -46,7 +46,7 @@ None of these had failed in a recorded run.
 `DataAgeTest` found a race in the product. A restarted edge node exported `sablewire_edge_data_age_seconds` a few milliseconds before it had loaded its saved age, and the test's scrape read 0.003 instead of over 8.
 The gauge is now registered after the load. The test is unchanged.
 
-Eighteen of the newer system test classes also passed three more runs, as did 28 unit test classes with threads or sockets. No run left a PostgreSQL process behind, so the backends that once outlived their server remain unexplained.
+Nineteen of the newer system test classes also passed three more runs, as did 28 unit test classes with threads or sockets. No run left a PostgreSQL process behind, so the backends that once outlived their server remain unexplained.
 
 ## Not changed
 
