@@ -6,6 +6,7 @@ import static io.sablewire.api.zonefile.ImportFixture.createPatch;
 import static io.sablewire.api.zonefile.ImportFixture.createRRset;
 import static io.sablewire.api.zonefile.ImportFixture.generateLargeFile;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sablewire.api.history.ZoneReverter;
@@ -15,10 +16,13 @@ import io.sablewire.api.write.WriteRequest;
 import io.sablewire.api.write.WriteResult;
 import io.sablewire.api.write.ZoneTarget;
 import io.sablewire.api.write.ZoneWriter;
+import io.sablewire.core.KnownBug;
 import io.sablewire.core.model.RecordTypes;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +54,22 @@ class NotifyAliasTest {
     WriteResult result =
         setNotifyTargetsAfterEdit(createPatch("www", Type.A, ImportFixture.createAddress(1)));
     assertThat(result.change().settingNames()).containsExactly("notify_targets");
+  }
+
+  @Test
+  @KnownBug("notify-targets-on-busy-zone")
+  void acceptsTheSettingAfterOverTenThousandEditsDuringTheScan() {
+    ZoneWriter editingWriter =
+        request -> {
+          if (request instanceof WriteRequest.UpdateZone) {
+            IntStream.range(0, 101).forEach(this::addHundredNames);
+          }
+          return fixture.writes.writer.submit(request);
+        };
+
+    assertThatCode(
+            () -> setNotifyTargets(new AliasCheckingWriter(editingWriter, fixture.writes.database)))
+        .doesNotThrowAnyException();
   }
 
   /** The request's timeout has passed by the end of the scan, as in a zone of 20M records. */
@@ -105,6 +125,14 @@ class NotifyAliasTest {
     ZoneWriter delegate =
         next -> fixture.writes.writer.submit(isFirst.getAndSet(false) ? accessCheck : next);
     return new AliasCheckingWriter(delegate, fixture.writes.database).submit(request).join();
+  }
+
+  private void addHundredNames(int round) {
+    IntStream.range(0, 100)
+        .mapToObj(i -> createPatch("n" + round + "-" + i, Type.A, ImportFixture.createAddress(1)))
+        .map(patch -> writer.submit(new WriteRequest.PatchRRsets(fixture.target, List.of(patch))))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   private void restoreZone(long version) {
