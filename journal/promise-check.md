@@ -1,6 +1,6 @@
 # The independent check of the promises
 
-A model that had written none of the code listed the promises, recorded clients under faults and checked the records. It then wrote the two fixes below, which nobody else has reviewed.
+A model that had written none of the code listed the promises, recorded clients under faults and checked the records. It then wrote the two fixes below, of which another model has read the one in the product.
 
 **Question for separate machines.** With imports in flight, signed zones rolling their keys, outgoing transfers and secondary zones running, does any promise break when a primary, a broker, a root, a whole site or the whole origin
 loses power, or a site is partitioned? Does PostgreSQL with `wal_init_zero = off` keep every acknowledged write through a power loss and a full disk? One machine cannot say: a kill keeps the page cache.
@@ -91,6 +91,7 @@ It had 32 cores and load averages of 45 to 220, so no time means much. Each clus
 | 5 | `56d07197` with the fix | 303 | Those of run 3 in the same order, and 3 more | No violation |
 | 6 | `dd8b614e` | 401 | 14: kills and pauses at steps of imports, lost images and a broker | No violation |
 | 7 | `168db0e8` | 401 | 8: a killed and a partitioned site, the origin, blocked images and kills during imports. Run 6 had drawn no site fault | No violation |
+| 8 | `275a84fe`, the release's code | 401 | The same kinds, with 32,283 saved writes of the checker. Run by the project's lead model, with the same script | No violation |
 
 ## Findings
 

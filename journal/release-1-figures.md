@@ -3,7 +3,7 @@
 **Question.** How does the release compare with `9b5ac332`, BIND and Knot over one window, and what are the figures of the targets that had none?
 
 **Answer.** It rewrites 6M records ten times as fast as `9b5ac332`, with no clear gain in p99. BIND and Knot delay other zones' edits by over 20 s meanwhile.
-**The only 60M headline on the final code had a p99 of 625 ms**, where three earlier runs had 41 to 73 ms. A change costs 9 to 17% more CPU time than on `b32c5827`.
+**Two 60M headlines on the final code had a p99 of 625 and 25 ms**, where three earlier runs had 41 to 73 ms. A change costs 9 to 17% more CPU time than on `b32c5827`.
 
 Each run had an otherwise idle virtual machine with 32 AMD EPYC cores, 128 GiB and one disk. There were three such machines: A ran `05ebd8f3` with the generator of `69564fc7`, B ran `d6337534`, and C ran `f454e565`.
 A and B had `sysctl net.core.rmem_default=16777216 net.core.rmem_max=16777216` for all systems, since BIND probably dropped updates in a trial without it. *Steal* is in cores, and times are in ms unless stated.
@@ -50,7 +50,14 @@ The same commands with `--zones 1M --records 60M --seed 501`, once, on machine C
 
 **This is over eight times the worst of the [three runs of `d47542b4`](time-on-one-machine.md), and it is not explained.** All three streams have the tail, the burst during the sort does not, and the rewrite was slower too.
 That fits the [disk stalls](disk-stalls.md) of the load, but no wait events were recorded. The generator's own delay had a p99 of 2 ms. The run followed the deletion of another 60M-record cluster on that disk, and had more steal than the earlier ones.
-A regression is not excluded: alternate both commits under `scripts/trace-stalls.py` to find out.
+
+A second run, of `275a84fe` with the same product code, seed 1 and on another idle machine, had a p99 of **25 ms**. `verify` was clean.
+
+| Neighbors: p50 / p99 | Giant's edits | Its settings | Burst | p99 during the rewrite; slowest change | Rewrite | Nodes' cores; steal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11 / 20 | 11 / **25** | 11 / 24 | 40 / 67 | 30; 70 | 36 s | 7.7; 0.00 |
+
+The same code thus gives both, and the target holds only on a quiet host. The seed differed too. `scripts/trace-stalls.py` during a slow run would show the cause.
 
 ## Steady load against BIND and Knot
 

@@ -76,3 +76,7 @@ An edge node answered SERVFAIL, or nothing, only around its own restart.
 
 `ReleaseTest` passes with the stored data of all three releases; that of `b055e2c` is `0.1.0.tar.gz`. The archive of `9b5ac332` had a TSIG key that no test used, and now one does.
 No archive has a packed zone or Cloudflare record ids. Packed zones are covered by the runs above and by `SegmentTest`; old record ids by neither.
+
+## On the release's code
+
+On `275a84fe`, edge-6 and 14 other quick cases held again; the other 104 ran only on the commit above. `scripts/test-upgrade.sh` from `9b5ac332` passed there too: all six edge nodes served each of 4,153 saved writes, and `verify` was clean.
